@@ -82,7 +82,7 @@ public record Summary(Report report, PrintWriter out) {
         out.println();
         if (!costs.counters().isEmpty()) {
             out.printf(
-                    "between nodes: %s messages and %s bytes a page; %s%% of rows reused; %d elections%n",
+                    "between nodes: %s messages and %s bytes a page; %s%% of rows and calls reused; %d elections%n",
                     number(costs.messagesPerPage()),
                     number(costs.bytesSentPerPage()),
                     number(100 * costs.reusedShare()),

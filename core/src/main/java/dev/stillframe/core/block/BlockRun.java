@@ -12,8 +12,8 @@ import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Header;
-import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.ledger.Tally;
+import dev.stillframe.core.ledger.Written;
 import dev.stillframe.core.message.Letter;
 import dev.stillframe.core.message.Message;
 import dev.stillframe.core.state.Draft;
@@ -23,7 +23,6 @@ import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.Sha256;
 import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +49,7 @@ public final class BlockRun {
     private final long runningMicros;
     private final Draft draft;
     private final Encoder effects = new Encoder();
-    private int[] changes = new int[32];
-    private int changeCount;
+    private final Written.Builder written = new Written.Builder();
     private long keyBytes;
     private long ids;
     private int updates;
@@ -125,7 +123,7 @@ public final class BlockRun {
                         Deployment.of(draft.get(Deployment.key()))
                                 .with(activate.release())
                                 .toBytes());
-                changed(Deployment.key());
+                written.add(Deployment.key());
             }
         }
     }
@@ -172,7 +170,7 @@ public final class BlockRun {
         Header header =
                 new Header(height(), term, stamp, tally, previous.digest(), contents.digest(results), state.rootHash());
         return new Finished(
-                new AppliedBlock(header, header.digest(), state, Arrays.copyOf(changes, changeCount), copiedBytes),
+                new AppliedBlock(header, header.digest(), state, written.build(), copiedBytes),
                 new Recorded(height(), stamp, updates == 0 ? results : payload, results, catalog),
                 payload.length,
                 writtenBytes);
@@ -199,18 +197,11 @@ public final class BlockRun {
 
     private void take(Transaction transaction, List<Effect.Sent> sent) {
         transaction.applyTo(draft);
-        transaction.writtenKeys().forEach(this::changed);
+        transaction.writtenKeys().forEach(written::add);
         transaction.postings().forEach(posting -> post(posting, sent));
         writtenBytes += transaction.bytes();
         addedBytes += transaction.addedBytes();
         ids = transaction.ids();
-    }
-
-    private void changed(byte[] key) {
-        if (changeCount == changes.length) {
-            changes = Arrays.copyOf(changes, 2 * changeCount);
-        }
-        changes[changeCount++] = StateKeys.hash(key);
     }
 
     private void acknowledge(Message message, Result result, List<Effect.Sent> sent) {

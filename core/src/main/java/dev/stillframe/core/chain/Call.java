@@ -48,6 +48,13 @@ final class Call implements Pending<Object> {
     @Nullable
     Call nextWaiter;
 
+    /** Set if its result is to be offered to the node's {@link Results}. */
+    Results.@Nullable Miss miss;
+
+    /** Set if it did not run, but took an earlier call's result. */
+    @Nullable
+    Lineage lineage;
+
     /** Whether its caller had waited for a row before it made this call. */
     final boolean startedLate;
 

@@ -42,6 +42,7 @@ public final class Chain {
     private final Budget spent = new Budget(0, 0, 0);
     private final BitSet touched = new BitSet();
     private final Heights heights;
+    private final boolean reusesResults;
 
     /** The calls that have moved, and not yet concluded. */
     int callsAway;
@@ -59,11 +60,14 @@ public final class Chain {
     Chain(View view, Terms terms, Extras extras, Opening opening, Consumer<Chain> done) {
         this.chains = view.chains();
         this.view = view;
+        view.enter();
         this.terms = terms;
         this.extras = extras;
         this.opening = opening;
         this.done = done;
         this.heights = new Heights(chains.groups());
+        this.reusesResults =
+                !extras.listsRows() && terms.trail().hops().isEmpty() && chains.groups() <= Lineage.MOST_GROUPS;
     }
 
     public Terms terms() {
@@ -208,7 +212,7 @@ public final class Chain {
             gate.pass(call.group.number(), call::wake, this::abort);
         } else if (call.parent == null) {
             call.wake();
-        } else {
+        } else if (!reusesResults || !chains.results().reuse(call)) {
             chains.runOrSchedule(call);
         }
     }
@@ -289,6 +293,7 @@ public final class Chain {
     }
 
     void report() {
+        view.leave();
         chains.footprint().release(heldBytes);
         done.accept(this);
         if (refusal != null && root != null) {
@@ -329,7 +334,7 @@ public final class Chain {
         terms.budget().add(-subReads, -steps, -bytes);
     }
 
-    private GroupView touch(int number) {
+    GroupView touch(int number) {
         GroupView group = view.group(number);
         if (!touched.get(number)) {
             touched.set(number);

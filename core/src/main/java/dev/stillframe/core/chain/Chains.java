@@ -38,6 +38,7 @@ public final class Chains {
     private final List<Allowance> allowances = new ArrayList<>();
     private final SlowLane slowLane = new SlowLane();
     private final Foresight foresight = new Foresight();
+    private final Results results;
     private final Footprint footprint;
     private boolean inSlowLane;
     private int deepest;
@@ -50,6 +51,7 @@ public final class Chains {
         this.source = source;
         this.counters = counters;
         this.clock = clock;
+        this.results = new Results(settings.heapShareBytes(Limit.RESULT_CACHE_HEAP_PERCENT));
         this.footprint = new Footprint(settings.heapBytes());
         for (int depth = 0; depth <= settings.limits().get(Limit.CALL_DEPTH); depth++) {
             runnable.add(new ArrayDeque<>());
@@ -73,6 +75,10 @@ public final class Chains {
 
     public int count() {
         return running.size();
+    }
+
+    public long resultBytes() {
+        return results.usedBytes();
     }
 
     /** Whether a turn would have work to do at once. */
@@ -128,6 +134,10 @@ public final class Chains {
 
     SlowLane slowLane() {
         return slowLane;
+    }
+
+    Results results() {
+        return results;
     }
 
     Foresight foresight() {
@@ -225,10 +235,13 @@ public final class Chains {
                 return view;
             }
         }
+        // The rows of a view that nobody uses are in the cache, and the collector would only have to move them.
+        views.removeIf(View::isUnused);
         if (views.size() == KEPT_VIEWS) {
             views.removeLast();
         }
         foresight.forgetUnless(source.likelyCatalog());
+        results.forgetUnless(source.likelyCatalog());
         views.addFirst(new View(this, frame, groups()));
         return views.getFirst();
     }

@@ -147,7 +147,7 @@ public final class Lookup {
         return state == State.FILLED;
     }
 
-    byte @Nullable [] value() {
+    public byte @Nullable [] value() {
         return value;
     }
 

@@ -29,7 +29,6 @@ import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.HeapBytes;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -65,6 +64,12 @@ final class ReadRun extends Run implements Read {
     private long rowHeapBytes;
     private long heldBytes;
     private boolean tooHeavy;
+
+    /** A bit for each table that it has read, by index. Tables that are 64 apart share one. */
+    private long tablesRead;
+
+    private boolean scanned;
+    private boolean pure = true;
 
     ReadRun(Call call) {
         super(call.invocation.shard(), call.invocation.method());
@@ -107,6 +112,10 @@ final class ReadRun extends Run implements Read {
             chain.refuse(Budget.over(exceeded, chain.limits(), path()));
         } else if (finished) {
             if (chain.charge(call, 0, used, allocated + rowBytes) && hold(allocated)) {
+                pure &= thrown == null && logged.lines().isEmpty();
+                if (call.miss != null) {
+                    chain.chains().results().keep(call, call.miss, result);
+                }
                 call.finish(thrown == null ? result : null, thrown);
             }
         } else if (hold(allocated) && tooHeavy && call.isLive()) {
@@ -131,6 +140,7 @@ final class ReadRun extends Run implements Read {
     @Override
     public <K, V> Optional<V> get(Table<K, V> table, K key) {
         TableType type = Tables.own(shard, table);
+        tablesRead |= 1L << type.index();
         Object need = isNewNeed() ? find(type, key) : need();
         if (need instanceof Decoder cached) {
             int length = cached.below(cached.remaining() + 1) - 1;
@@ -161,6 +171,8 @@ final class ReadRun extends Run implements Read {
 
     @Override
     protected List<? extends Row<?, ?>> scan(TableType table, Range range) {
+        tablesRead |= 1L << table.index();
+        scanned = true;
         if (isNewNeed()) {
             long maxBytes = Moves.canMove(call)
                     ? Source.REMOTE_SCAN_BYTES
@@ -220,11 +232,13 @@ final class ReadRun extends Run implements Read {
 
     @Override
     public Instant now() {
+        pure = false;
         return instantOf(chain.terms().frame());
     }
 
     @Override
     public Caller caller() {
+        pure = false;
         return call.caller();
     }
 
@@ -267,6 +281,19 @@ final class ReadRun extends Run implements Read {
         return halt();
     }
 
+    /** Whether it has returned a value, and used nothing but its argument, its tables and its callees. */
+    boolean isPure() {
+        return pure;
+    }
+
+    boolean mayHaveRead(TableType table) {
+        return (tablesRead & (1L << table.index())) != 0;
+    }
+
+    boolean hasScanned() {
+        return scanned;
+    }
+
     boolean hasWaitedForRow() {
         return roundTrips > 0;
     }
@@ -285,10 +312,13 @@ final class ReadRun extends Run implements Read {
     }
 
     private <T> List<T> needsOf(Class<T> kind) {
-        return Arrays.stream(needs, 0, taken)
-                .filter(kind::isInstance)
-                .map(kind::cast)
-                .toList();
+        List<T> found = new ArrayList<>();
+        for (int i = 0; i < taken; i++) {
+            if (kind.isInstance(needs[i])) {
+                found.add(kind.cast(needs[i]));
+            }
+        }
+        return found;
     }
 
     /**

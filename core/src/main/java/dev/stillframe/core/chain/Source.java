@@ -21,6 +21,16 @@ public interface Source {
         return null;
     }
 
+    /** The stamp of the last change that has been heard of a table, which is named by its slot. */
+    default long changedAt(int group, int table) {
+        return Long.MAX_VALUE;
+    }
+
+    /** Whether every change of a group up to a frame has been heard. */
+    default boolean hasFollowed(int group, long frame) {
+        return false;
+    }
+
     /** The code that a deployment's row names, or null until it is loaded. */
     @Nullable
     Catalog catalog(byte @Nullable [] deployment);

@@ -24,6 +24,7 @@ final class View {
     private @Nullable Lookup[] lookups = new Lookup[FIRST_SLOTS];
     private int[] hashes = new int[FIRST_SLOTS];
     private int rows;
+    private int users;
     private long sharedBytes;
 
     View(Chains chains, long frame, int groups) {
@@ -43,6 +44,18 @@ final class View {
 
     Source source() {
         return chains.source();
+    }
+
+    void enter() {
+        users++;
+    }
+
+    void leave() {
+        users--;
+    }
+
+    boolean isUnused() {
+        return users == 0;
     }
 
     boolean takesNewChains() {

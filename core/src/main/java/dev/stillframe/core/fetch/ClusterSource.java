@@ -1,5 +1,6 @@
 package dev.stillframe.core.fetch;
 
+import dev.stillframe.core.cache.RowCache;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.chain.Conclusion;
@@ -59,13 +60,30 @@ public final class ClusterSource implements Source {
             stirred(group.number()).lookUp(lookup);
         } else {
             group.setHeight(own.height());
-            lookup.fillFrom(own.state(), node.self());
+            fillFrom(own, lookup);
         }
     }
 
     @Override
     public @Nullable Decoder cached(GroupView group, byte[] key, int hash) {
-        return stirred(group.number()).cached(key, hash, group.frame());
+        if (group.number() != node.group()) {
+            return stirred(group.number()).cached(key, hash, group.frame());
+        }
+        return hasFollowed(node.group(), group.frame()) ? ownFeed().find(key, hash, group.frame()) : null;
+    }
+
+    @Override
+    public long changedAt(int group, int table) {
+        return upstreams[group].feed().changedAt(table);
+    }
+
+    @Override
+    public boolean hasFollowed(int group, long frame) {
+        Feed feed = upstreams[group].feed();
+        if (group == node.group() && !feed.covers(frame) && ledger.hasSealed(frame) && serving.getAsBoolean()) {
+            feed.receive(Changes.after(feed.height(), ledger));
+        }
+        return feed.covers(frame);
     }
 
     @Override
@@ -149,6 +167,23 @@ public final class ClusterSource implements Source {
 
     public long cacheBytes() {
         return cache.usedBytes() + copies.cache.usedBytes();
+    }
+
+    /** This group's rows are cached too, since a descent of the tree misses the processor's cache at every level. */
+    private void fillFrom(AppliedBlock own, Lookup lookup) {
+        lookup.fillFrom(own.state(), node.self());
+        if (lookup.range() == null) {
+            ownFeed()
+                    .remember(
+                            lookup.key(),
+                            lookup.hash(),
+                            lookup.value(),
+                            lookup.group().frame());
+        }
+    }
+
+    private Feed ownFeed() {
+        return upstreams[node.group()].feed();
     }
 
     private Upstream stirred(int group) {

@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * The answer to a {@link Copy}, which has no rows once the table has ended.
  *
- * @param restRows about how many rows the range that was asked for has
+ * @param restRows about how many rows the table has, if this is its first part
  */
 public record Copied(long id, long height, long restRows, List<Entry> rows) implements LinkMessage {
     public static Copied read(Decoder in) {

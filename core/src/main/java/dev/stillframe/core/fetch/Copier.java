@@ -1,5 +1,6 @@
 package dev.stillframe.core.fetch;
 
+import dev.stillframe.core.cache.RowCache;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.metrics.Counter;

@@ -1,5 +1,7 @@
 package dev.stillframe.core.fetch;
 
+import dev.stillframe.core.cache.RowCache;
+
 /**
  * Where a node keeps the tables that it copies whole. They have a cache of their own, because the flood of rows that are
  * read once would wash them out of the other.

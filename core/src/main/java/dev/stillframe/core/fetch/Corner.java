@@ -1,5 +1,6 @@
 package dev.stillframe.core.fetch;
 
+import dev.stillframe.core.cache.RowCache;
 import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.link.Hop;
 import dev.stillframe.core.link.LinkMessage;

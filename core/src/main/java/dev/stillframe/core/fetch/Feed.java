@@ -1,5 +1,6 @@
 package dev.stillframe.core.fetch;
 
+import dev.stillframe.core.cache.RowCache;
 import dev.stillframe.core.chain.GroupView;
 import dev.stillframe.core.chain.Lookup;
 import dev.stillframe.core.ledger.StateKeys;
@@ -36,6 +37,10 @@ final class Feed {
 
     private final long[] stamps = new long[KEPT_STAMPS];
     private final Changes.@Nullable Block[] recent = new Changes.Block[KEPT_BLOCKS];
+
+    /** By {@link StateKeys#tableSlot}, the stamp of the last change. */
+    private final long[] tablesChangedAt = new long[StateKeys.TABLE_SLOTS];
+
     private long firstHeight;
     private long firstStamp;
     private long height;
@@ -71,13 +76,22 @@ final class Feed {
             if (++next > height) {
                 height = next;
                 stamps[slot(height)] = block.stamp();
-                recent[(int) (height % recent.length)] = block.hashes().length > MOST_KEPT_HASHES ? null : block;
-                for (int hash : block.hashes()) {
+                recent[(int) (height % recent.length)] =
+                        block.written().keys().length > MOST_KEPT_HASHES ? null : block;
+                for (int hash : block.written().keys()) {
                     cache.changed(group, hash, block.stamp());
                     copies.changed(group, hash, block.stamp());
                 }
+                for (int table : block.written().tables()) {
+                    tablesChangedAt[table] = block.stamp();
+                }
             }
         }
+    }
+
+    /** A stamp after which a table is not known to have changed, or to have gone unwatched. */
+    long changedAt(int table) {
+        return Math.max(firstStamp, tablesChangedAt[table]);
     }
 
     /** The changes after a height, for another follower, or null if they are not all at hand. */
@@ -143,7 +157,7 @@ final class Feed {
             copies.putUnguarded(group, row.key(), StateKeys.hash(row.key()), row.value(), frame);
         }
         for (Changes.Block block : since.blocks()) {
-            for (int hash : block.hashes()) {
+            for (int hash : block.written().keys()) {
                 copies.changed(group, hash, block.stamp());
             }
         }

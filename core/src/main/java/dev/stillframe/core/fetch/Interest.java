@@ -25,7 +25,7 @@ final class Interest {
 
     void heard(Changes changes) {
         for (Changes.Block block : changes.blocks()) {
-            credit -= block.hashes().length;
+            credit -= block.written().keys().length;
         }
     }
 

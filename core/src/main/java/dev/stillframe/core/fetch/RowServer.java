@@ -16,7 +16,6 @@ import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 
@@ -24,7 +23,6 @@ import java.util.function.LongFunction;
 public final class RowServer {
     private static final int FULL_ANSWER_BYTES = 2 << 20;
 
-    private static final int MOST_HASHES = 1 << 15;
     private static final int MOST_WAITING = 4096;
     private static final int MOST_CHAINS = 4096;
     private static final long LONGEST_WAIT_MICROS = 100_000;
@@ -67,24 +65,9 @@ public final class RowServer {
     }
 
     public void follow(int from, Follow follow) {
-        AppliedBlock newest = ledger.certified();
-        if (!serving.getAsBoolean()) {
-            return;
+        if (serving.getAsBoolean()) {
+            node.send(from, Changes.after(follow.height(), ledger));
         }
-        AppliedBlock start = ledger.atHeight(follow.height());
-        List<Changes.Block> blocks = new ArrayList<>();
-        int hashes = 0;
-        for (long height = follow.height() + 1; start != null && height <= newest.height(); height++) {
-            AppliedBlock block = Objects.requireNonNull(ledger.atHeight(height));
-            blocks.add(new Changes.Block(block.stamp(), block.changes()));
-            hashes += block.changes().length;
-            start = hashes > MOST_HASHES ? null : start;
-        }
-        node.send(
-                from,
-                start == null
-                        ? new Changes(newest.height(), newest.stamp(), List.of())
-                        : new Changes(start.height(), start.stamp(), blocks));
     }
 
     /** A replica that cannot help says nothing, since nobody waits for a copy. */
@@ -93,7 +76,8 @@ public final class RowServer {
         if (block != null) {
             Range rest = copy.rest();
             List<Entry> rows = rest.scan(block.state(), Copy.PART_BYTES);
-            long restRows = rows.isEmpty() ? 0 : block.state().estimateRows(rest.from(), rest.to());
+            boolean first = rest.from().length == Long.BYTES;
+            long restRows = rows.isEmpty() || !first ? 0 : block.state().estimateRows(rest.from(), rest.to());
             node.send(from, new Copied(copy.id(), block.height(), Math.max(restRows, rows.size()), rows));
         }
     }

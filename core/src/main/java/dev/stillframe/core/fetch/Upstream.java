@@ -1,5 +1,6 @@
 package dev.stillframe.core.fetch;
 
+import dev.stillframe.core.cache.RowCache;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.chain.Conclusion;

@@ -15,6 +15,7 @@ import java.util.List;
 public final class StateKeys {
     public static final int MAX_BYTES = 1024;
     public static final long NO_TABLE = 0;
+    public static final int TABLE_SLOTS = 1 << 10;
 
     /** The platform's own tables. Their order is part of the stored format. */
     public enum Space {
@@ -42,6 +43,11 @@ public final class StateKeys {
     /** The prefix of the table that a key lies in, or {@link #NO_TABLE} for one of the platform's. */
     public static long tableOf(byte[] key) {
         return key.length < Long.BYTES || key[0] >= 0 ? NO_TABLE : new Decoder(key).i64();
+    }
+
+    /** Names a table in streams of changes, by its prefix. A collision costs a result its reuse, never a wrong answer. */
+    public static int tableSlot(long prefix) {
+        return (int) prefix & (TABLE_SLOTS - 1);
     }
 
     /** The first key after all of those that start with a prefix. */

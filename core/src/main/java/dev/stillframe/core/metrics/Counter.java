@@ -7,6 +7,7 @@ public enum Counter {
     READS("reads answered"),
     UPDATES("updates answered"),
     SUB_READS("calls that answered reads made, the first included"),
+    SUB_READS_REUSED("calls that did not run, since an earlier result still stood"),
     PROOFS("reads answered with a proof"),
     READS_RELAYED("reads passed whole to another node"),
     READS_POOLED("relayed reads that went to a runner of this node's pool"),

@@ -95,6 +95,7 @@ final class Statuses {
         gauges.put("pool_runners", (long) protocols.pool.runners());
         gauges.put("chains", (long) protocols.chains.count());
         gauges.put("row_cache_bytes", protocols.source.cacheBytes());
+        gauges.put("result_cache_bytes", protocols.chains.resultBytes());
         gauges.put("state_bytes", ledger.tip().state().bytes());
         gauges.put("snapshots", ledger.tip().height() - ledger.oldest().height() + 1);
         gauges.put("snapshot_bytes", ledger.retainedBytes());

@@ -2,7 +2,9 @@ package dev.stillframe.core.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.cache.RowCache;
 import dev.stillframe.core.ledger.StateKeys;
+import dev.stillframe.core.ledger.Written;
 import dev.stillframe.core.state.Entry;
 import dev.stillframe.core.wire.Encoder;
 import java.util.List;
@@ -12,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** One row of a group whose height {@code h} is stamped {@code 10 * h}. */
 class FeedTest {
+    private static final int SLOT = 5;
     private static final byte[] KEY = {1};
     private static final int HASH = 7;
     private static final int MISS = -1;
@@ -35,6 +38,17 @@ class FeedTest {
 
         follow(3, 4);
         assertThat(reusedAt(31)).isEqualTo(3);
+    }
+
+    @Test
+    void aTableCountsAsChangedUpToAGapInTheStream() {
+        assertThat(feed.changedAt(SLOT)).isEqualTo(10);
+
+        follow(3, 6, 5);
+        assertThat(feed.changedAt(SLOT)).isEqualTo(50);
+
+        follow(8, 9);
+        assertThat(feed.changedAt(SLOT)).isEqualTo(80);
     }
 
     @Test
@@ -76,7 +90,9 @@ class FeedTest {
     @Test
     void itPassesOnOnlyAStretchThatItHasWhole() {
         follow(3, 6, 5);
-        assertThat(feed.after(4).blocks()).map(block -> block.hashes()[0]).containsExactly(HASH, 0);
+        assertThat(feed.after(4).blocks())
+                .map(block -> block.written().keys()[0])
+                .containsExactly(HASH, 0);
 
         follow(7, 9);
         assertThat(feed.after(6)).isNull();
@@ -88,7 +104,11 @@ class FeedTest {
         Entry kept = copiedRow(1);
         Entry changed = copiedRow(2);
         feed.setCopied(TABLE, true);
-        feed.receive(new Changes(3, 30, List.of(new Changes.Block(40, new int[] {StateKeys.hash(changed.key())}))));
+        feed.receive(new Changes(
+                3,
+                30,
+                List.of(new Changes.Block(
+                        40, new Written.Builder().add(changed.key()).build()))));
 
         assertThat(feed.rememberAll(List.of(kept, changed), 30, 3)).isTrue();
 
@@ -113,7 +133,10 @@ class FeedTest {
     private void follow(int after, int upTo, Integer... changing) {
         List<Changes.Block> blocks = IntStream.rangeClosed(after + 1, upTo)
                 .mapToObj(height -> new Changes.Block(
-                        10L * height, new int[] {List.of(changing).contains(height) ? HASH : 0}))
+                        10L * height,
+                        List.of(changing).contains(height)
+                                ? new Written(new int[] {HASH}, new int[] {SLOT})
+                                : new Written(new int[1], new int[1])))
                 .toList();
         feed.receive(new Changes(after, 10L * after, blocks));
     }

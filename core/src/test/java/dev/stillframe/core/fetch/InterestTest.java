@@ -2,6 +2,7 @@ package dev.stillframe.core.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.ledger.Written;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +26,10 @@ class InterestTest {
             interest.lookedUp(lookupsPerTurn);
             if (interest.takeTurn(turn * Interest.FOLLOW_MICROS)) {
                 follows++;
-                interest.heard(new Changes(turn, turn, List.of(new Changes.Block(turn, new int[changesPerTurn]))));
+                interest.heard(new Changes(
+                        turn,
+                        turn,
+                        List.of(new Changes.Block(turn, new Written(new int[changesPerTurn], new int[0])))));
             }
         }
         return follows;

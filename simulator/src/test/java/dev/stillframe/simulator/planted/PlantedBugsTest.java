@@ -88,7 +88,7 @@ class PlantedBugsTest {
                     ""),
             new PlantedBug(
                     "A row is cached after its change has gone by",
-                    "fetch/RowCache.java",
+                    "cache/RowCache.java",
                     "changedAt[hash & (changedAt.length - 1)] > frame",
                     "frame < 0"),
             new PlantedBug(

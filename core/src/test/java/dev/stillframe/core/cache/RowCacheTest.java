@@ -1,4 +1,4 @@
-package dev.stillframe.core.fetch;
+package dev.stillframe.core.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

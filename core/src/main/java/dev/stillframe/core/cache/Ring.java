@@ -1,4 +1,4 @@
-package dev.stillframe.core.fetch;
+package dev.stillframe.core.cache;
 
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;

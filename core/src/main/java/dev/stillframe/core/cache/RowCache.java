@@ -1,4 +1,4 @@
-package dev.stillframe.core.fetch;
+package dev.stillframe.core.cache;
 
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
@@ -7,15 +7,15 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Other groups' rows, each with the frame at which it was fetched. An entry stays until its key's hash appears in a
+ * Rows, each with the frame at which it was fetched. An entry stays until its key's hash appears in a
  * stream of changes, or newer entries overwrite it. Entries lie in a {@link Ring}, so the collector sees few objects.
  */
-final class RowCache {
+public final class RowCache {
     /** What {@link #copy} returns for a row that is known to be absent. */
-    static final byte[] ABSENT = new byte[0];
+    public static final byte[] ABSENT = new byte[0];
 
     /** What an entry takes beside its key and value. */
-    static final int ENTRY_OVERHEAD_BYTES = 14;
+    public static final int ENTRY_OVERHEAD_BYTES = 14;
 
     private static final int WAYS = 8;
     private static final int MOST_ENTRY_BYTES = 16 << 10;
@@ -39,7 +39,7 @@ final class RowCache {
 
     private int taken;
 
-    RowCache(long bytes, boolean onGrid) {
+    public RowCache(long bytes, boolean onGrid) {
         this.ring = new Ring(bytes);
         this.changedAt = new long
                 [onGrid
@@ -48,13 +48,13 @@ final class RowCache {
     }
 
     /** The row that was found, {@link #ABSENT}, or null if none was. */
-    static byte @Nullable [] copy(@Nullable Decoder found) {
+    public static byte @Nullable [] copy(@Nullable Decoder found) {
         return found == null ? null : Objects.requireNonNullElse(found.optionalBytes(), ABSENT);
     }
 
     /** The row as optional bytes, if it was fetched at a frame from {@code oldest} to {@code frame}, or else null. */
     @Nullable
-    Decoder find(int group, byte[] key, int keyHash, long oldest, long frame) {
+    public Decoder find(int group, byte[] key, int keyHash, long oldest, long frame) {
         int hash = mix(group, keyHash);
         int bucket = bucketOf(hash);
         for (int way = bucket; way < bucket + WAYS; way++) {
@@ -81,7 +81,7 @@ final class RowCache {
     }
 
     /** Keeps a row that was fetched at a frame, unless a change since then has already gone by. */
-    void put(int group, byte[] key, int keyHash, byte @Nullable [] value, long frame) {
+    public void put(int group, byte[] key, int keyHash, byte @Nullable [] value, long frame) {
         int hash = mix(group, keyHash);
         if (changedAt[hash & (changedAt.length - 1)] > frame) {
             return;
@@ -90,7 +90,7 @@ final class RowCache {
     }
 
     /** The caller must then repeat every change that has gone by since the frame. */
-    void putUnguarded(int group, byte[] key, int keyHash, byte @Nullable [] value, long frame) {
+    public void putUnguarded(int group, byte[] key, int keyHash, byte @Nullable [] value, long frame) {
         int hash = mix(group, keyHash);
         int size = 2 * ENTRY_OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
         if (size > Math.min(MOST_ENTRY_BYTES, ring.mostEntryBytes())) {
@@ -113,7 +113,7 @@ final class RowCache {
     }
 
     /** Drops every row whose key has this hash. */
-    void changed(int group, int keyHash, long stamp) {
+    public void changed(int group, int keyHash, long stamp) {
         int hash = mix(group, keyHash);
         int recent = hash & (changedAt.length - 1);
         changedAt[recent] = Math.max(changedAt[recent], stamp);
@@ -126,11 +126,11 @@ final class RowCache {
         }
     }
 
-    long capacity() {
+    public long capacity() {
         return ring.capacity();
     }
 
-    long usedBytes() {
+    public long usedBytes() {
         return Math.min(ring.head(), ring.capacity());
     }
 
