@@ -80,7 +80,15 @@ public final class ClusterSource implements Source {
     @Override
     public boolean hasFollowed(int group, long frame) {
         Feed feed = upstreams[group].feed();
-        if (group == node.group() && !feed.covers(frame) && ledger.hasSealed(frame) && serving.getAsBoolean()) {
+        if (group != node.group()) {
+            return feed.covers(frame);
+        }
+        if (!serving.getAsBoolean()) {
+            return false;
+        }
+        // A rebuild can end at the height that the feed has reached, and so leave no gap.
+        feed.forgetThrough(ledger.replacedAt());
+        if (!feed.covers(frame) && ledger.hasSealed(frame)) {
             feed.receive(Changes.after(feed.height(), ledger));
         }
         return feed.covers(frame);

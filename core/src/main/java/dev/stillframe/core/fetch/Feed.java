@@ -67,9 +67,9 @@ final class Feed {
     void receive(Changes changes) {
         if (changes.height() > height) {
             firstHeight = changes.height();
-            firstStamp = changes.stamp();
+            firstStamp = Math.max(firstStamp, changes.stamp());
             height = firstHeight;
-            stamps[slot(height)] = firstStamp;
+            stamps[slot(height)] = changes.stamp();
         }
         long next = changes.height();
         for (Changes.Block block : changes.blocks()) {
@@ -87,6 +87,11 @@ final class Feed {
                 }
             }
         }
+    }
+
+    /** Stops vouching for whatever was read at frames up to a stamp. */
+    void forgetThrough(long stamp) {
+        firstStamp = Math.max(firstStamp, stamp + 1);
     }
 
     /** A stamp after which a table is not known to have changed, or to have gone unwatched. */

@@ -21,6 +21,7 @@ public final class Ledger {
     private final List<AppliedBlock> blocks = new ArrayList<>();
     private AppliedBlock certified;
     private long retainedBytes;
+    private long replacedAt;
 
     public Ledger(Settings settings, AppliedBlock base) {
         this.windowMicros = settings.limits().micros(Limit.SNAPSHOT_WINDOW_MS);
@@ -43,6 +44,11 @@ public final class Ledger {
 
     public long retainedBytes() {
         return retainedBytes;
+    }
+
+    /** The stamp of the last {@link #reset}. What was read at frames up to it may have come from a damaged state. */
+    public long replacedAt() {
+        return replacedAt;
     }
 
     public @Nullable AppliedBlock atHeight(long height) {
@@ -117,6 +123,7 @@ public final class Ledger {
         blocks.add(base);
         certified = base;
         retainedBytes = 0;
+        replacedAt = Math.max(replacedAt, base.stamp());
     }
 
     /** Drops heights below one, while they take too many bytes or serve no frame from {@code oldestFrame} on. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.state.Snapshot;
@@ -32,6 +33,10 @@ class DamagedReplicaTest {
             }
 
             @Exposed public static String get(Read cx, String key) { return cx.get(ROWS, key).orElse(null); }
+
+            @Exposed public static String page(Read cx) { return cx.call(Shop::balance, 0); }
+
+            public static String balance(Read cx, int unused) { return cx.call(Shop::get, "balance"); }
             """);
 
     @ParameterizedTest(name = "leader: {0}")
@@ -67,6 +72,29 @@ class DamagedReplicaTest {
         // It counts towards a majority again.
         cluster.machine((victim.node() + 1) % 3).kill();
         assertThat(stage.update(4, "shop.copy", "{}").outcome()).isEqualTo("'exactly 100'");
+    }
+
+    /** A peer may offer the very height that the replica had reached, so no gap shows that the state was replaced. */
+    @ParameterizedTest(name = "leader: {0}")
+    @ValueSource(booleans = {false, true})
+    void theRowsAndResultsThatItCachedGoWithItsState(boolean leads) throws IllegalAccessException {
+        for (int seed = 1; seed <= 10; seed++) {
+            Stage stage = new Stage(JAR, 1, Limits.DEFAULTS, 256 << 20, seed);
+            stage.update(0, "shop.open", "{}").result();
+            stage.runFor(500);
+            Machine victim = stage.cluster.machine((stage.cluster.awaitLeader(0).node() + (leads ? 0 : 1)) % 3);
+            rot(victim.replica(), "exactly 100", "exactly 999", Collections.newSetFromMap(new IdentityHashMap<>()));
+            assertThat(stage.repeat(victim.node(), "shop.page", "{}", "'exactly 999'"))
+                    .isPositive();
+
+            Stage.Reply copy = stage.startUpdate(victim.node(), "shop.copy", "{}", null);
+            stage.cluster.await("a rebuild", () -> stage.count(Counter.STATE_TRANSFERS) > 0);
+            stage.await(copy);
+            stage.cluster.awaitReady();
+
+            assertThat(stage.repeat(victim.node(), "shop.page", "{}", "'exactly 100'"))
+                    .isPositive();
+        }
     }
 
     /** Overwrites a text in every page of state that can be reached from a replica, as bad memory might. */

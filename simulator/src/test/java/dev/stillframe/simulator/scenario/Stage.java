@@ -91,6 +91,10 @@ final class Stage {
     }
 
     Reply read(int node, String call, Object argument, Consistency consistency, boolean proof) {
+        return read(node, call, argument, consistency, proof, false);
+    }
+
+    Reply read(int node, String call, Object argument, Consistency consistency, boolean proof, boolean trace) {
         String[] name = call.split("\\.", 2);
         return await(start(
                 node,
@@ -104,7 +108,7 @@ final class Stage {
                         consistency,
                         null,
                         proof,
-                        false,
+                        trace,
                         Request.ANONYMOUS,
                         true)));
     }
@@ -154,6 +158,22 @@ final class Stage {
         cluster.await(
                 call + " to give " + outcome,
                 () -> read(node, call, argument).outcome().equals(outcome));
+    }
+
+    /** Repeats a read for 1.5 s, always with this outcome, and returns how many of its sub-reads were reused. */
+    long repeat(int node, String call, Object argument, String outcome) {
+        return repeat(() -> assertThat(read(node, call, argument).outcome()).isEqualTo(outcome));
+    }
+
+    /** Reads come in pairs, since the first at a new frame brings the other groups' changes. */
+    long repeat(Runnable read) {
+        long before = count(Counter.SUB_READS_REUSED);
+        for (int i = 0; i < 30; i++) {
+            runFor(50);
+            read.run();
+            read.run();
+        }
+        return count(Counter.SUB_READS_REUSED) - before;
     }
 
     /** The deploying node is cut off from one group between the two rounds, and then dies. */
