@@ -127,6 +127,11 @@ public final class Chains {
         }
     }
 
+    /** Counts service code that ran outside any call's run towards this turn. */
+    void countSteps(long steps) {
+        stepsLeft -= steps;
+    }
+
     void schedule(Call call) {
         runnable.get(call.depth).add(call);
         deepest = Math.max(deepest, call.depth);

@@ -81,18 +81,31 @@ final class Lineage {
         return subReads;
     }
 
+    long steps() {
+        return steps;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
     /** What running the calls costs, in calls. */
     long work() {
         return subReads + SCAN_WORK * scans;
     }
 
     boolean isWorthKeeping(Source source) {
+        return work() > 1 && !hasChangedAfter(frame - QUIET_MICROS, source);
+    }
+
+    /** Whether a table has been heard to change after a stamp, or has gone unwatched. */
+    boolean hasChangedAfter(long stamp, Source source) {
         for (int table : tables) {
-            if (source.changedAt(table % MOST_GROUPS, table / MOST_GROUPS) > frame - QUIET_MICROS) {
-                return false;
+            if (source.changedAt(table % MOST_GROUPS, table / MOST_GROUPS) > stamp) {
+                return true;
             }
         }
-        return work() > 1;
+        return false;
     }
 
     /** Whether a call with the same method and argument, at the same frame or a later one, would do just the same. */

@@ -8,6 +8,7 @@ public enum Counter {
     UPDATES("updates answered"),
     SUB_READS("calls that answered reads made, the first included"),
     SUB_READS_REUSED("calls that did not run, since an earlier result still stood"),
+    RESULTS_OUTDATED("kept results that were passed over because a table below them may have changed"),
     PROOFS("reads answered with a proof"),
     READS_RELAYED("reads passed whole to another node"),
     READS_POOLED("relayed reads that went to a runner of this node's pool"),
