@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param faultGapMicros the mean time between faults
  * @param callGapMicros the mean time between calls
  * @param rush the crowd that comes as well, if one does
+ * @param habit the regulars that come as well, if any do
  */
 public record Plan(
         Topology topology,
@@ -26,7 +27,8 @@ public record Plan(
         long stormMicros,
         long faultGapMicros,
         long callGapMicros,
-        @Nullable Rush rush) {
+        @Nullable Rush rush,
+        @Nullable Habit habit) {
 
     static Plan draw(Dice dice) {
         int replicas = dice.oneOf(1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5, 7);
@@ -54,7 +56,8 @@ public record Plan(
                 dice.duration(2_000, 7_000),
                 dice.duration(100, 1_500),
                 dice.duration(10, 80),
-                dice.chance(0.3) ? Rush.draw(dice) : null);
+                dice.chance(0.3) ? Rush.draw(dice) : null,
+                dice.chance(0.4) ? Habit.draw(dice) : null);
     }
 
     @Override
@@ -63,7 +66,7 @@ public record Plan(
                 .filter(limit -> limits.get(limit) != limit.defaultValue())
                 .map(limits::describe)
                 .collect(Collectors.joining(", "));
-        return "%d groups of %d with %d MiB heaps, %s; for %d ms, every %d ms one of %s%s"
+        return "%d groups of %d with %d MiB heaps, %s; for %d ms, every %d ms one of %s%s%s"
                 .formatted(
                         topology.groups(),
                         topology.replicas(),
@@ -72,6 +75,7 @@ public record Plan(
                         stormMicros / 1000,
                         faultGapMicros / 1000,
                         faults,
-                        rush == null ? "" : "; " + rush);
+                        rush == null ? "" : "; " + rush,
+                        habit == null ? "" : "; " + habit);
     }
 }

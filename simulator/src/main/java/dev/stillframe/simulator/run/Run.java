@@ -119,7 +119,7 @@ public final class Run {
     private void runStorm(Map<String, Integer> placement) {
         Rush rush = plan.rush();
         if (rush == null) {
-            cluster.timeline().runFor(plan.stormMicros());
+            passStorm();
             return;
         }
         Crowd crowd = new Crowd(cluster, rush, placement, recorder, dice.split());
@@ -129,10 +129,22 @@ public final class Run {
         if (rush.throttled()) {
             throttles.start();
         }
-        cluster.timeline().runFor(plan.stormMicros());
+        passStorm();
         crowd.stop();
         throttles.stop();
         overwork.addAll(throttles.circumstances());
+    }
+
+    private void passStorm() {
+        Habit habit = plan.habit();
+        if (habit == null) {
+            cluster.timeline().runFor(plan.stormMicros());
+            return;
+        }
+        Regulars regulars = new Regulars(cluster, habit, recorder, dice.split());
+        regulars.start();
+        cluster.timeline().runFor(plan.stormMicros());
+        regulars.stop();
     }
 
     private History history(Map<String, Integer> placement, LogWatch logs, Health health, ClockWatch clocks) {

@@ -102,6 +102,58 @@ class PlantedBugsTest {
                     "cache.changed(group, hash, block.stamp()); copies.changed(group, hash, block.stamp());",
                     "cache.changed(group, hash, block.stamp());"),
             new PlantedBug(
+                    "A result outlives its table's change",
+                    "fetch/Feed.java",
+                    "tablesChangedAt[table] = block.stamp();",
+                    ""),
+            new PlantedBug(
+                    "A result is reused across a gap in the changes",
+                    "fetch/Feed.java",
+                    "Math.max(firstStamp, tablesChangedAt[table])",
+                    "tablesChangedAt[table]"),
+            new PlantedBug(
+                    "A result is reused at a frame that the changes have not reached",
+                    "chain/Lineage.java",
+                    "!chain.source().hasFollowed(group, call.group.frame())",
+                    "(!chain.source().hasFollowed(group, call.group.frame()) && group < 0)"),
+            new PlantedBug(
+                    "A result is reused at an earlier frame",
+                    "chain/Results.java",
+                    "hash, 0, call.group.frame())",
+                    "hash, 0, Long.MAX_VALUE)"),
+            new PlantedBug(
+                    "A result forgets the tables of a result that it reused",
+                    "chain/Lineage.java",
+                    "for (int table : reused.tables)",
+                    "for (int table : NONE)"),
+            new PlantedBug(
+                    "A reused result leaves its groups out of the answer",
+                    "chain/Lineage.java",
+                    "long rest = groups;",
+                    "long rest = 0;"),
+            new PlantedBug(
+                    "A reused result hides a cycle",
+                    "chain/Lineage.java",
+                    "contains(hops, hopOf(above))",
+                    "contains(NONE, hopOf(above))"),
+            new PlantedBug(
+                    "A reused result hides its depth", "chain/Lineage.java", "call.depth + depth >", "call.depth >"),
+            new PlantedBug(
+                    "A reused result hides its sub-reads",
+                    "chain/Lineage.java",
+                    "charge(call, subReads - 1,",
+                    "charge(call, 0,"),
+            new PlantedBug(
+                    "The cache of a node's own group misses a change",
+                    "fetch/ClusterSource.java",
+                    "feed.receive(Changes.after(feed.height(), ledger));",
+                    "Changes all = Changes.after(feed.height(), ledger); feed.receive(new Changes(all.height(), all.stamp(), all.blocks().stream().map(block -> new Changes.Block(block.stamp(), new dev.stillframe.core.ledger.Written(new int[0], block.written().tables()))).toList()));"),
+            new PlantedBug(
+                    "That cache is used at a frame that the changes have not reached",
+                    "fetch/ClusterSource.java",
+                    "hasFollowed(node.group(), group.frame()) ? ownFeed().find(key, hash, group.frame())",
+                    "hasFollowed(node.group(), 0) ? ownFeed().find(key, hash, Math.min(group.frame(), ownFeed().stamp()))"),
+            new PlantedBug(
                     "A busy node rounds its frame down past the token",
                     "frame/Horizon.java",
                     "Math.max(stable - stable % stepMicros - lagMicros, token)",

@@ -50,6 +50,7 @@ class RunTest {
                         "reads_relayed",
                         "reads_shed",
                         "rebuilds",
+                        "results_outdated",
                         "rows_copied",
                         "rows_reused",
                         "samples_paced",
@@ -58,6 +59,7 @@ class RunTest {
                         "state_transfers"))
                 .allSatisfy(
                         name -> assertThat(coverage.counts().get(name)).as(name).isPositive());
+        assertThat(coverage.counts().get("sub_reads_reused")).isGreaterThan(5_000);
     }
 
     @Test

@@ -25,6 +25,10 @@ class ReusedCallsTest {
 
             record Growing(int n) { Growing { n += Integer.parseInt("1"); } }
 
+            record Copies(List<Integer> list, Set<Integer> set, Map<String, Integer> map) {
+                Copies { list = List.copyOf(list); set = Set.copyOf(set); map = Map.copyOf(map); }
+            }
+
             record Blob(byte[] bytes) {}
 
             /** Whoever goes through its items runs service code. */
@@ -72,6 +76,10 @@ class ReusedCallsTest {
 
                 @Exposed public static int growing(Read cx) { return cx.call(Back::growing, 1).n(); }
 
+                @Exposed public static String copies(Read cx) {
+                    return "" + cx.call(Back::copies, new Copies(List.of(2, 1), Set.of(2, 1), Map.of("b", 2, "a", 1)));
+                }
+
                 @Exposed public static int scribble(Read cx) { return cx.call(Back::blob, 1).bytes()[0]++; }
 
                 @Exposed public static String odd(Read cx, String how) { return cx.call(Back::odd, how); }
@@ -93,6 +101,10 @@ class ReusedCallsTest {
                 public static List<Costly> costly(Read cx, int key) { return Collections.nCopies(10, new Costly(sum(cx, key))); }
 
                 public static Growing growing(Read cx, int key) { return new Growing(sum(cx, key)); }
+
+                public static Copies copies(Read cx, Copies given) {
+                    return new Copies(List.of(sum(cx, 1)), given.set(), given.map());
+                }
 
                 public static Blob blob(Read cx, int key) { return new Blob(new byte[] {(byte) sum(cx, key)}); }
 
@@ -205,6 +217,12 @@ class ReusedCallsTest {
     @Test
     void soIsOneWhoseConstructorWouldChangeIt() {
         assertThat(stage.repeat(NODE, "front.growing", "{}", "1")).isZero();
+    }
+
+    @Test
+    void recordsThatCopyTheirCollectionsAreReusedInTheSameOrder() {
+        assertThat(stage.repeat(NODE, "front.copies", "{}", "'Copies[list=[0], set=[2, 1], map={b=2, a=1}]'"))
+                .isPositive();
     }
 
     @Test
