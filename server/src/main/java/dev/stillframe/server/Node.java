@@ -5,6 +5,7 @@ import dev.stillframe.cluster.DataFolder;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
+import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.wire.MalformedException;
@@ -38,9 +39,6 @@ final class Node {
     static final long STACK_BYTES = 64 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-    /** What no share of the heap counts: the JVM's own objects, and the copies of the values in hand. */
-    private static final long RESERVE_BYTES = 48 << 20;
-
     private static final long MAX_WAIT_MICROS = 1_000_000;
     private static final long SWEEP_NANOS = 1_000_000_000;
 
@@ -67,7 +65,7 @@ final class Node {
                 config.limits().within(heapBytes),
                 secret,
                 folder.signingKey(),
-                Math.max(heapBytes / 2, heapBytes - RESERVE_BYTES));
+                Memory.sharedPartOf(heapBytes));
         Tls tls = Tls.of(folder);
         disk = new FaultyDisk(DataFolder.lock(folder.data()));
         inbox = new FaultyInbox(config, loop, new ReplicaInbox());
@@ -92,7 +90,7 @@ final class Node {
                 transport,
                 address(self, self.httpPort()),
                 tls,
-                HttpServer.Capacity.of(heapBytes, AdminRoutes.MAX_JAR_BYTES),
+                HttpServer.Capacity.of(heapBytes, AdminRoutes.MAX_JAR_BYTES, replica.memory()::httpBytes),
                 new Routes(config, guard, access, reports, admin));
         var keys = new KeyWatcher(folder.clusterFile(), access::replaceKeys);
         checkKeys = () -> aside.execute(keys);

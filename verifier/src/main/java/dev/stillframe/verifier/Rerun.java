@@ -16,6 +16,7 @@ import dev.stillframe.core.chain.Question;
 import dev.stillframe.core.chain.Source;
 import dev.stillframe.core.chain.Terms;
 import dev.stillframe.core.chain.Trail;
+import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.host.ServiceLog;
@@ -68,7 +69,7 @@ final class Rerun implements Source {
         if (opening == Catalog.EMPTY) {
             throw refused("no release that the proof names takes this call of " + call.service() + "." + call.method());
         }
-        Chains chains = new Chains(settings, this, new Counters(), () -> 0, ServiceLog.STANDARD);
+        Chains chains = new Chains(settings, new Memory(settings), this, new Counters(), () -> 0, ServiceLog.STANDARD);
         Terms terms = new Terms(frame, Long.MAX_VALUE, Trail.outside(call.caller()), Budget.of(settings.limits()));
         Chain chain = chains.start(terms, Extras.NONE, bind, _ -> {});
         while (gap == null && chains.hasWork()) {

@@ -6,6 +6,7 @@ import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.checkpoint.Checkpoint;
 import dev.stillframe.core.checkpoint.CheckpointFile;
+import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
@@ -74,7 +75,7 @@ public final class Pins {
             refused.accept(new Failure(
                     Code.NOT_FOUND,
                     "that frame is not pinned. A pin goes after " + SILENCE_MICROS / 1_000_000
-                            + " s of silence, or once " + HEAP_PERCENT + "% of the heap has been overwritten"));
+                            + " s of silence, or once " + (mostBytes() >> 20) + " MiB has been overwritten"));
         } else if (held.encoding || index >= CheckpointFile.parts(checkpoint)) {
             refused.accept(new Failure(Code.BAD_REQUEST, "ask for one part at a time, and for none past the last"));
         } else {
@@ -95,6 +96,7 @@ public final class Pins {
 
     public void turn() {
         Pin held = pin;
+        node.memory().holds(Memory.Holder.BACKUP, held == null ? 0 : held.displacedBytes);
         if (held == null) {
             return;
         }
@@ -130,6 +132,12 @@ public final class Pins {
             AppliedBlock next = ledger.atHeight(++held.countedHeight);
             held.displacedBytes += next == null ? whole : next.copiedBytes();
         }
-        return Math.min(held.displacedBytes, whole) > node.settings().heapBytes() / 100 * HEAP_PERCENT;
+        held.displacedBytes = Math.min(held.displacedBytes, whole);
+        return held.displacedBytes > mostBytes();
+    }
+
+    private long mostBytes() {
+        return Math.min(
+                node.settings().heapBytes() / 100 * HEAP_PERCENT, node.memory().largeBytes());
     }
 }

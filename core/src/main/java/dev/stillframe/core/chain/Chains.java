@@ -3,6 +3,7 @@ package dev.stillframe.core.chain;
 import dev.stillframe.core.app.Allowance;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.host.ServiceLog;
@@ -45,14 +46,15 @@ public final class Chains {
     private long stepsLeft;
 
     /** {@code clock} is monotonic, in microseconds. */
-    public Chains(Settings settings, Source source, Counters counters, LongSupplier clock, ServiceLog log) {
+    public Chains(
+            Settings settings, Memory memory, Source source, Counters counters, LongSupplier clock, ServiceLog log) {
         this.log = log;
         this.settings = settings;
         this.source = source;
         this.counters = counters;
         this.clock = clock;
         this.results = new Results(settings.heapShareBytes(Limit.RESULT_CACHE_HEAP_PERCENT));
-        this.footprint = new Footprint(settings.heapBytes());
+        this.footprint = new Footprint(settings.heapBytes(), memory);
         for (int depth = 0; depth <= settings.limits().get(Limit.CALL_DEPTH); depth++) {
             runnable.add(new ArrayDeque<>());
             allowances.add(new Allowance(0, 0));

@@ -2,6 +2,7 @@ package dev.stillframe.core.chain;
 
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.cluster.Memory;
 
 /** About how much memory a node's chains hold together. A budget bounds one request, and this bounds their sum. */
 final class Footprint {
@@ -12,30 +13,40 @@ final class Footprint {
     private static final long SMALL_BYTES = 256 << 10;
 
     private final long shareBytes;
+    private final Memory memory;
     private long bytes;
 
-    Footprint(long heapBytes) {
+    Footprint(long heapBytes, Memory memory) {
+        this.memory = memory;
         this.shareBytes = Math.max(LEAST_SHARE_BYTES, heapBytes / 100 * HEAP_PERCENT);
     }
 
     /** Takes more for a chain that holds {@code ownBytes} already, unless there is no room. */
     boolean grow(long ownBytes, long moreBytes) {
         long total = bytes + moreBytes;
-        if (total > shareBytes && (ownBytes + moreBytes > SMALL_BYTES || total > shareBytes + shareBytes / 2)) {
-            return false;
+        boolean fits = ownBytes + moreBytes > SMALL_BYTES
+                ? total <= shareBytes && memory.hasRoom(moreBytes)
+                : total <= shareBytes + shareBytes / 2 && memory.hasRoomForSmall(moreBytes);
+        if (fits) {
+            count(total);
         }
-        bytes = total;
-        return true;
+        return fits;
     }
 
     void release(long ownBytes) {
-        bytes -= ownBytes;
+        count(bytes - ownBytes);
+    }
+
+    private void count(long total) {
+        bytes = total;
+        memory.holds(Memory.Holder.CHAINS, total);
     }
 
     Failure full(String path) {
         return new Failure(
                 Code.OVERLOADED,
                 "this node has no memory for " + path + ": its reads may hold " + (shareBytes >> 20)
-                        + " MiB together, which is " + HEAP_PERCENT + "% of its heap");
+                        + " MiB together, and its state leaves " + (memory.largeBytes() >> 20)
+                        + " MiB for all large calls");
     }
 }

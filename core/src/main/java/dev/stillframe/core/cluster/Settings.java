@@ -10,6 +10,11 @@ package dev.stillframe.core.cluster;
  */
 public record Settings(
         Topology topology, int self, Limits limits, byte[] tokenSecret, byte[] signingKey, long heapBytes) {
+    /** What a log keeps behind a checkpoint, and what it may hold uncommitted, in {@link #logUnitBytes}. */
+    public static final int LOG_TAIL_UNITS = 8;
+
+    public static final int UNCOMMITTED_UNITS = 16;
+
     public int group() {
         return topology.groupOf(self);
     }
@@ -30,5 +35,16 @@ public record Settings(
     /** A limit that is set as a share of the heap. */
     public long heapShareBytes(Limit limit) {
         return heapBytes / 100 * limits.get(limit);
+    }
+
+    /** The unit of the log's bounds. It shrinks with the heap, and with the distance between checkpoints. */
+    public long logUnitBytes() {
+        return Math.clamp(Math.min(heapBytes / 256, limits.get(Limit.CHECKPOINT_BYTES) / 8), 256, 1 << 20);
+    }
+
+    /** What is logged between checkpoints. Replaying it should cost little beside loading one. Siblings are staggered. */
+    public long checkpointDistanceBytes(long stateBytes) {
+        long least = Math.max(limits.get(Limit.CHECKPOINT_BYTES), stateBytes / 8);
+        return least + least * replica() / topology.replicas();
     }
 }

@@ -1,6 +1,5 @@
 package dev.stillframe.core.consensus;
 
-import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Settings;
 
 /**
@@ -14,8 +13,7 @@ import dev.stillframe.core.cluster.Settings;
  */
 record Budget(long segmentBytes, long tailBytes, long uncommittedBytes, long windowBytes, long appendBytes) {
     static Budget of(Settings settings) {
-        long bytes = Math.min(settings.heapBytes() / 256, settings.limits().get(Limit.CHECKPOINT_BYTES) / 8);
-        long unit = Math.clamp(bytes, 256, 1 << 20);
-        return new Budget(8 * unit, 8 * unit, 16 * unit, 4 * unit, unit);
+        long unit = settings.logUnitBytes();
+        return new Budget(8 * unit, Settings.LOG_TAIL_UNITS * unit, Settings.UNCOMMITTED_UNITS * unit, 4 * unit, unit);
     }
 }

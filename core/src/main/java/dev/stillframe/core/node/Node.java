@@ -1,6 +1,7 @@
 package dev.stillframe.core.node;
 
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.host.Host;
@@ -12,8 +13,15 @@ import dev.stillframe.core.time.ClusterClock;
 import dev.stillframe.core.time.Load;
 import dev.stillframe.core.time.Timers;
 
-/** A replica's settings, time, links and counters, which each of its protocols is given. */
-public record Node(Settings settings, Host host, Timers timers, ClusterClock clock, Outbox outbox, Counters counters) {
+/** A replica's settings, time, links, counters and memory, which each of its protocols is given. */
+public record Node(
+        Settings settings,
+        Host host,
+        Timers timers,
+        ClusterClock clock,
+        Outbox outbox,
+        Counters counters,
+        Memory memory) {
     public static Node of(Settings settings, Host host) {
         Timers timers = new Timers(host);
         ClusterClock clock = new ClusterClock(timers);
@@ -24,7 +32,8 @@ public record Node(Settings settings, Host host, Timers timers, ClusterClock clo
                 timers,
                 clock,
                 new Outbox(settings, host, timers::now, clock::now, timers.load()::patienceMicros, counters),
-                counters);
+                counters,
+                new Memory(settings));
     }
 
     public Topology topology() {

@@ -13,6 +13,7 @@ import dev.stillframe.core.catalog.Deployment;
 import dev.stillframe.core.chain.Chain;
 import dev.stillframe.core.chain.Reading;
 import dev.stillframe.core.chain.Terms;
+import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.metrics.Counter;
@@ -33,6 +34,7 @@ import java.util.function.Consumer;
 final class Prover {
     private static final int MOST_OPEN = 256;
     private static final int HEAP_PER_HELD_BYTE = 32;
+    private static final long SMALL_BYTES = 256 << 10;
     private static final long FIRST_PATIENCE_MICROS = 40_000;
     private static final long MOST_PATIENCE_MICROS = 320_000;
 
@@ -89,6 +91,7 @@ final class Prover {
         proving.missing.values().forEach(Canvass::ask);
         proving.retryAt = node.now() + proving.patienceMicros;
         open.put(id, proving);
+        recount();
     }
 
     void receive(int from, Attested attested) {
@@ -100,11 +103,12 @@ final class Prover {
         }
         int bytes = canvass.receive(from, attested);
         proving.bytes += bytes;
+        recount();
         sources[group] = bytes > 0 ? node.topology().replicaOf(from) : sources[group];
         Evidence evidence = canvass.evidence();
         if (attested.tooLarge() || proving.bytes > Proof.MOST_BYTES) {
             end(attested.id(), tooLarge("hold more than " + Proof.MOST_BYTES + " bytes of rows"));
-        } else if (bytes > 0 && heldBytes() > mostHeldBytes() + Proof.MOST_BYTES) {
+        } else if (bytes > 0 && (heldBytes() > mostHeldBytes() + Proof.MOST_BYTES || !hasRoom(proving))) {
             end(attested.id(), overloaded());
         } else if (evidence != null) {
             proving.missing.remove(group);
@@ -148,6 +152,7 @@ final class Prover {
     private void end(long id, Response response) {
         Proving proving = open.remove(id);
         if (proving != null) {
+            recount();
             node.counters().add(Counter.PROOFS, response instanceof Answer ? 1 : 0);
             proving.done.accept(response);
         }
@@ -156,6 +161,16 @@ final class Prover {
     /** A proof is copied several times on its way into an answer. */
     private long mostHeldBytes() {
         return Math.min(2L * Proof.MOST_BYTES, node.settings().heapBytes() / HEAP_PER_HELD_BYTE);
+    }
+
+    private boolean hasRoom(Proving proving) {
+        return proving.bytes > SMALL_BYTES
+                ? node.memory().hasRoom(0)
+                : node.memory().hasRoomForSmall(0);
+    }
+
+    private void recount() {
+        node.memory().holds(Memory.Holder.PROOFS, heldBytes());
     }
 
     private long heldBytes() {

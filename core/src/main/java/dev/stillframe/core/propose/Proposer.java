@@ -85,7 +85,7 @@ public final class Proposer {
                 new Acknowledgements(node, parts.leaders()),
                 new RecentWrites(),
                 new EarlyReads(),
-                new Backlog(node.settings()),
+                new Backlog(node.settings(), node.memory()),
                 new Replies(node, parts.leaders(), raft.term()));
     }
 
@@ -201,6 +201,7 @@ public final class Proposer {
     }
 
     public void abdicate() {
+        leading.backlog().close();
         leading.replies().abdicate();
     }
 

@@ -3,6 +3,7 @@ package dev.stillframe.core.read;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Refusal;
+import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.node.Node;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,9 @@ final class Admission {
 
     private static final int MOST_CREDIT = 256 * OFFER_COST;
 
-    /** Parsed, an argument can take ten times the room of its JSON. */
+    /** Parsed, an argument can take this many times the room of its JSON. */
+    private static final int PARSED_PER_ARGUMENT_BYTE = 7;
+
     private static final int HEAP_PER_ARGUMENT_BYTE = 64;
 
     private static final int SMALL_ARGUMENT_BYTES = 1024;
@@ -54,9 +57,7 @@ final class Admission {
     /** Takes a read from a client or a peer, beside those that are open here or relayed. */
     void open(int open, int argumentLength) throws Refusal {
         long bytes = ifLarge(argumentLength);
-        if (bytes > 0
-                && argumentBytes > 0
-                && argumentBytes + bytes > node.settings().heapBytes() / HEAP_PER_ARGUMENT_BYTE) {
+        if (bytes > 0 && !hasRoom(bytes)) {
             throw new Refusal(Code.OVERLOADED, "this node has too many large reads under way");
         }
         if (open >= CROWDED_OPEN) {
@@ -65,7 +66,17 @@ final class Admission {
         if (open >= MOST_OPEN) {
             throw new Refusal(tooBusy(open));
         }
-        argumentBytes += bytes;
+        count(bytes);
+    }
+
+    private boolean hasRoom(long bytes) {
+        return (argumentBytes == 0 || argumentBytes + bytes <= node.settings().heapBytes() / HEAP_PER_ARGUMENT_BYTE)
+                && node.memory().hasRoom(PARSED_PER_ARGUMENT_BYTE * bytes);
+    }
+
+    private void count(long moreBytes) {
+        argumentBytes += moreBytes;
+        node.memory().holds(Memory.Holder.READ_ARGUMENTS, PARSED_PER_ARGUMENT_BYTE * argumentBytes);
     }
 
     boolean isCrowded() {
@@ -115,7 +126,7 @@ final class Admission {
     }
 
     void close(int argumentLength) {
-        argumentBytes -= ifLarge(argumentLength);
+        count(-ifLarge(argumentLength));
     }
 
     private static int ifLarge(int length) {

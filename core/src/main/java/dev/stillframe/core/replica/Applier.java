@@ -9,7 +9,7 @@ import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.checkpoint.Checkpoint;
 import dev.stillframe.core.checkpoint.Checkpoints;
 import dev.stillframe.core.checkpoint.Transfer;
-import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.consensus.LogPosition;
 import dev.stillframe.core.consensus.Raft;
 import dev.stillframe.core.ledger.AppliedBlock;
@@ -60,6 +60,7 @@ final class Applier {
     private final Runnable rebuilt;
     private long loggedBytes;
     private long writtenBytes;
+    private long displacedBytes;
     private long bulkUntil;
     private long neededHeight;
     private boolean installing;
@@ -186,6 +187,7 @@ final class Applier {
         history.add(block.recorded());
         loggedBytes += 100 + HeapBytes.of(block.loggedBytes());
         writtenBytes += block.writtenBytes();
+        displacedBytes += block.applied().copiedBytes();
         if (block.writtenBytes() >= BULK_BYTES) {
             bulkUntil = node.now() + BULK_PAUSE_MICROS;
         }
@@ -206,9 +208,21 @@ final class Applier {
             AppliedBlock block = ledger.certified();
             loggedBytes = 0;
             writtenBytes = 0;
+            displacedBytes = 0;
             checkpoints.save(block.checkpoint(), () -> raft.compact(block.height()));
         }
+        countMemory();
         node.timers().wakeIn(transfer.turn());
+    }
+
+    /** Until a checkpoint is saved, it keeps what has been overwritten since, and the log cannot drop what it covers. */
+    private void countMemory() {
+        long stateBytes = ledger.tip().state().bytes();
+        node.memory().stateTakes(stateBytes);
+        node.memory()
+                .holds(
+                        Memory.Holder.CHECKPOINT,
+                        checkpoints.isSaving() && !installing ? loggedBytes + Math.min(displacedBytes, stateBytes) : 0);
     }
 
     /** A leader is busy. But one that was just replaced may never answer, while its heir waits for this replica. */
@@ -227,13 +241,9 @@ final class Applier {
         }
     }
 
-    /** Replaying since the last checkpoint should cost little beside loading it. Siblings' turns are staggered. */
     private boolean isCheckpointDue() {
-        long least = Math.max(
-                node.limits().get(Limit.CHECKPOINT_BYTES),
-                ledger.certified().state().bytes() / 8);
-        long threshold =
-                least + least * node.settings().replica() / node.topology().replicas();
+        long threshold = node.settings()
+                .checkpointDistanceBytes(ledger.certified().state().bytes());
         return (loggedBytes >= threshold || (writtenBytes >= 2 * threshold && node.now() >= bulkUntil))
                 && !checkpoints.isSaving()
                 && ledger.certified().height() >= raft.firstIndex();

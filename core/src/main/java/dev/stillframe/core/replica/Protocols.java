@@ -39,6 +39,7 @@ final class Protocols {
         this.source = new ClusterSource(node, ledger, member.catalogs, member::isServing);
         this.chains = new Chains(
                 node.settings(),
+                node.memory(),
                 source,
                 node.counters(),
                 node.host()::monotonicMicros,

@@ -6,6 +6,7 @@ import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.catalog.Catalog;
+import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.consensus.Raft;
 import dev.stillframe.core.host.Disk;
@@ -165,6 +166,10 @@ public final class Replica {
     /** The newest code that it has loaded. */
     public Catalog catalog() {
         return member.catalogs.newest();
+    }
+
+    public Memory memory() {
+        return node.memory();
     }
 
     public Counters counters() {

@@ -100,6 +100,8 @@ final class Statuses {
         gauges.put("snapshots", ledger.tip().height() - ledger.oldest().height() + 1);
         gauges.put("snapshot_bytes", ledger.retainedBytes());
         gauges.put("idempotency_bytes", ledger.tip().header().tally().keyBytes());
+        gauges.put("call_bytes", node.memory().heldBytes());
+        gauges.put("call_room_bytes", node.memory().largeBytes());
         gauges.put("log_entries", member.raft.lastIndex() - member.raft.firstIndex() + 1);
         gauges.put("last_update_height", member.applier.history().lastUpdateHeight());
         Proposer proposer = member.proposer();

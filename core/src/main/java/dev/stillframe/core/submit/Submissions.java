@@ -4,6 +4,7 @@ import dev.stillframe.core.block.Identity;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Response;
+import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Horizon;
 import dev.stillframe.core.frame.Leaders;
@@ -86,7 +87,7 @@ public final class Submissions {
 
     /** {@code done} is called once, by the deadline. */
     public void submit(int group, Command command, long after, long deadlineAt, Done done) {
-        bytes += command.bytes();
+        hold(command.bytes());
         traffic.submitted(group);
         open.put(nextNumber++, new Submission(group, command, after, deadlineAt, done));
     }
@@ -258,7 +259,12 @@ public final class Submissions {
 
     private void end(long number, Response response, long stamp) {
         Submission submission = Objects.requireNonNull(open.remove(number));
-        bytes -= submission.command.bytes();
+        hold(-submission.command.bytes());
         submission.done.settled(response, stamp);
+    }
+
+    private void hold(long moreBytes) {
+        bytes += moreBytes;
+        node.memory().holds(Memory.Holder.SUBMISSIONS, bytes);
     }
 }

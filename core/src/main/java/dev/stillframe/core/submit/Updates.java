@@ -85,16 +85,12 @@ public final class Updates {
         try {
             Shard shard = Arguments.bind(request, catalogs.newest(), node.limits(), node.group())
                     .shard();
-            // A group that is down may fill its own share, and no other group's.
-            long mostBytes = node.settings().heapBytes() / 100 * MOST_OPEN_HEAP_PERCENT;
-            refuseIf((request.argument().length > SMALL_ARGUMENT_BYTES
-                            && submissions.bytes() > mostBytes
-                            && submissions.bytes(shard.group())
-                                    > mostBytes / node.topology().groups())
+            Command call = new Command.Call(request.to(shard.name()));
+            refuseIf((request.argument().length > SMALL_ARGUMENT_BYTES && !hasRoom(shard.group(), call.bytes()))
                     || (submissions.count() >= MOST_OPEN && submissions.count(shard.group()) >= MOST_OPEN / 2));
             submissions.submit(
                     shard.group(),
-                    new Command.Call(request.to(shard.name())),
+                    call,
                     update.after(),
                     update.deadlineAt(),
                     (response, _) -> update.done().accept(response));
@@ -117,6 +113,17 @@ public final class Updates {
             }
         }
         return true;
+    }
+
+    /** A group that is down may fill its own share, and no other group's. */
+    private boolean hasRoom(int group, long bytes) {
+        long mostBytes = Math.min(
+                node.settings().heapBytes() / 100 * MOST_OPEN_HEAP_PERCENT,
+                node.memory().largeBytes() / 3);
+        return node.memory().hasRoom(bytes)
+                && (submissions.bytes() <= mostBytes
+                        || submissions.bytes(group)
+                                <= mostBytes / node.topology().groups());
     }
 
     /** Loading code ends soon by itself. Catching up may take long, so the client had better try another node. */

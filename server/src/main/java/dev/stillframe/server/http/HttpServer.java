@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * A node's HTTP connections, and the budget that they share. When it runs out, the connection that holds the most pays,
@@ -33,12 +34,17 @@ public final class HttpServer {
     private static final long QUIET_NANOS = 500_000_000;
     private static final long LONGEST_LINGER_NANOS = 4_000_000_000L;
 
-    /** How much a server takes on. */
-    public record Capacity(int connections, long bufferedBytes) {
-        public static Capacity of(long heapBytes, long largestBodyBytes) {
+    /** How much a server takes on. {@code roomBytes} gives what the node can spare at the moment. */
+    public record Capacity(int connections, LongSupplier roomBytes) {
+        public static Capacity of(long heapBytes, long largestBodyBytes, LongSupplier roomBytes) {
+            long leastBytes = HeapBytes.of(largestBodyBytes) + (1 << 20);
             return new Capacity(
                     Math.clamp(heapBytes / CONNECTION_BYTES, 256, 16_384),
-                    Math.max(heapBytes / 8, HeapBytes.of(largestBodyBytes) + (1 << 20)));
+                    () -> Math.max(leastBytes, Math.min(heapBytes / 8, roomBytes.getAsLong())));
+        }
+
+        long bufferedBytes() {
+            return roomBytes.getAsLong();
         }
     }
 

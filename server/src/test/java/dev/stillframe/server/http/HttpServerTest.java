@@ -31,8 +31,8 @@ class HttpServerTest {
     private static final int MAX_BODY_BYTES = 1 << 20;
 
     /** The buffers of the smallest heap, which have room for one body of the largest size and not for two. */
-    private static final HttpServer.Capacity CAPACITY =
-            new HttpServer.Capacity(8, HttpServer.Capacity.of(0, MAX_BODY_BYTES).bufferedBytes());
+    private static final HttpServer.Capacity CAPACITY = new HttpServer.Capacity(
+            8, HttpServer.Capacity.of(0, MAX_BODY_BYTES, () -> 0).roomBytes());
 
     private final Transport transport = new Transport();
     private final InetSocketAddress address =
