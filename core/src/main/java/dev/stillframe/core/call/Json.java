@@ -2,7 +2,7 @@ package dev.stillframe.core.call;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.ByteArrayOutputStream;
+import dev.stillframe.core.wire.Pieces;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -19,13 +19,13 @@ public final class Json {
     private Json() {}
 
     public static byte[] value(Writer value) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
+        Pieces bytes = new Pieces();
         try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
             value.write(out);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return bytes.toByteArray();
+        return bytes.join();
     }
 
     public static byte[] object(Writer fields) {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class Encoder {
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final int MOST_SLACK_BYTES = 4 << 10;
+
     private byte[] buffer;
     private int size;
 
@@ -118,7 +120,10 @@ public final class Encoder {
 
     private void reserve(int more) {
         if (more > buffer.length - size) {
-            buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, more), buffer.length * 2));
+            // A few bytes usually follow a large value, and must not cost a copy of twice its size.
+            int needed = Math.addExact(size, more);
+            buffer = Arrays.copyOf(
+                    buffer, Math.max(needed + Math.min(needed / 16, MOST_SLACK_BYTES), buffer.length * 2));
         }
     }
 }

@@ -2,20 +2,18 @@ package dev.stillframe.server.http;
 
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.wire.HeapBytes;
+import dev.stillframe.core.wire.Pieces;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request, from its head until its reply is written. */
 final class Exchange {
-    private static final byte[] EMPTY = {};
-
     /** Stands for the head and these objects, so that a flood of empty requests counts too. */
     private static final int OVERHEAD_BYTES = 512;
 
@@ -23,7 +21,10 @@ final class Exchange {
     private final boolean oldClient;
     private boolean last;
     private @Nullable Route route;
-    private byte[] body = EMPTY;
+
+    /** Null once the body has been handed on or thrown away. */
+    private @Nullable Pieces arriving = new Pieces();
+
     private int bodyBytes;
     private @Nullable Reply reply;
 
@@ -42,7 +43,7 @@ final class Exchange {
 
     /** Memory follows the bytes that have arrived, never the length that was declared. */
     void append(ByteBuf content) {
-        if (reply != null || route == null) {
+        if (arriving == null || route == null) {
             return;
         }
         int count = content.readableBytes();
@@ -50,10 +51,7 @@ final class Exchange {
             finish(tooLarge(route));
             return;
         }
-        if (bodyBytes + count > body.length) {
-            body = Arrays.copyOf(body, Math.clamp(2L * body.length, bodyBytes + count, route.maxBodyBytes()));
-        }
-        content.readBytes(body, bodyBytes, count);
+        arriving.add(content::readBytes, count);
         bodyBytes += count;
     }
 
@@ -63,14 +61,15 @@ final class Exchange {
 
     /** Only for a request that has arrived whole, and has not been refused. */
     void run(Consumer<Reply> done) {
-        body = bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes);
+        byte[] body = Objects.requireNonNull(arriving).join();
+        arriving = null;
         Objects.requireNonNull(route).handler().handle(body, done);
     }
 
     /** The first reply stands. */
     void finish(Reply given) {
         reply = reply == null ? given : reply;
-        body = EMPTY;
+        arriving = null;
     }
 
     @Nullable
@@ -82,8 +81,9 @@ final class Exchange {
         return bodyBytes;
     }
 
+    /** A body counts as the array that it will be joined into, also while its call runs. */
     long heldBytes() {
-        return OVERHEAD_BYTES + HeapBytes.of(reply == null ? body.length : reply.body().length);
+        return OVERHEAD_BYTES + HeapBytes.of(reply == null ? bodyBytes : reply.body().length);
     }
 
     boolean wantsBody() {
