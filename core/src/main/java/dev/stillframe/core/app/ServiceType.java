@@ -72,6 +72,22 @@ public final class ServiceType {
         return tables;
     }
 
+    /** The table that is another version's {@code table} in this one, if this one has it. */
+    @Nullable
+    TableType counterpartOf(TableType table) {
+        return tables.stream()
+                .filter(own -> own.name().equals(table.name()))
+                .findAny()
+                .orElse(null);
+    }
+
+    /** Its tables that another version of it lacks. */
+    public List<TableType> tablesMissingFrom(ServiceType other) {
+        return tables.stream()
+                .filter(table -> other.counterpartOf(table) == null)
+                .toList();
+    }
+
     /** @throws IllegalArgumentException if the key's type cannot be a key */
     public int shardOf(Object key) {
         try {

@@ -38,19 +38,18 @@ final class Upgrade {
             refuse(old, "would go from " + old.shards() + " to " + next.shards() + " shards, but rows cannot move");
         }
         for (TableType table : next.tables()) {
-            old.tables().stream()
-                    .filter(stored -> stored.name().equals(table.name()))
-                    .forEach(stored -> {
-                        refuse(table, "cannot read stored keys", table.key().cannotRead(stored.key()));
-                        refuse(table, "cannot read stored values", table.value().cannotRead(stored.value()));
-                    });
+            TableType stored = old.counterpartOf(table);
+            if (stored != null) {
+                refuse(table, "cannot read stored keys", table.key().cannotRead(stored.key()));
+                refuse(table, "cannot read stored values", table.value().cannotRead(stored.value()));
+            }
         }
-        List<String> removed = tablesOnlyIn(old, next);
-        List<String> added = tablesOnlyIn(next, old);
+        List<TableType> removed = old.tablesMissingFrom(next);
+        List<TableType> added = next.tablesMissingFrom(old);
         if (!removed.isEmpty() && !added.isEmpty()) {
             refuse(
                     old,
-                    "removes the tables " + removed + " and adds " + added
+                    "removes the tables " + namesOf(removed) + " and adds " + namesOf(added)
                             + ", which looks like a rename, but rows do not follow one; if both are meant, deploy them in two versions");
         }
         for (ServiceMethod method : old.methods()) {
@@ -63,12 +62,8 @@ final class Upgrade {
         }
     }
 
-    private static List<String> tablesOnlyIn(ServiceType service, ServiceType other) {
-        List<String> others = other.tables().stream().map(TableType::name).toList();
-        return service.tables().stream()
-                .map(TableType::name)
-                .filter(name -> !others.contains(name))
-                .toList();
+    private static List<String> namesOf(List<TableType> tables) {
+        return tables.stream().map(TableType::name).toList();
     }
 
     private void compare(ServiceMethod old, ServiceMethod next) {
