@@ -7,6 +7,7 @@ import dev.stillframe.core.call.Result;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Deployment;
 import dev.stillframe.core.catalog.Jars;
+import dev.stillframe.core.catalog.PastReleases;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Settings;
@@ -117,6 +118,7 @@ public final class BlockRun {
             case Item.Update update -> commit(update, replay(update));
             case Item.Prune prune -> prune.channel().prune(draft, prune.upTo());
             case Item.Install install -> Jars.store(draft, install.release(), install.jar());
+            case Item.Retire retire -> PastReleases.retireFor(draft, retire.next());
             case Item.Activate activate -> {
                 draft.put(
                         Deployment.key(),

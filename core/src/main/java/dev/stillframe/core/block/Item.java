@@ -29,13 +29,17 @@ public sealed interface Item {
     /** Makes an installed release the one that this group runs. It is the last item of its block. */
     record Activate(Release release) implements Item {}
 
+    /** Notes the version that the next item's release replaces. Logs of 0.1.0 have none, and must replay as they ran. */
+    record Retire(Release next) implements Item {}
+
     static Item read(Decoder in) {
-        return switch (in.below(5)) {
+        return switch (in.below(6)) {
             case 0 -> new Call(in.string(), in.string(), in.bytes(), in.string(), Identity.read(in), Inputs.read(in));
             case 1 -> new Delivery(Message.read(in), Inputs.read(in));
             case 2 -> new Prune(Channel.read(in), in.varint());
             case 3 -> new Install(Release.read(in), in.bytes());
-            default -> new Activate(Release.read(in));
+            case 4 -> new Activate(Release.read(in));
+            default -> new Retire(Release.read(in));
         };
     }
 
@@ -55,6 +59,7 @@ public sealed interface Item {
                 out.bytes(install.jar());
             }
             case Activate activate -> activate.release().write(out.u8(4));
+            case Retire retire -> retire.next().write(out.u8(5));
         }
         if (item instanceof Update update) {
             update.inputs().write(out);

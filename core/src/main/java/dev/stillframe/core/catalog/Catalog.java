@@ -1,7 +1,12 @@
 package dev.stillframe.core.catalog;
 
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Refusal;
+import dev.stillframe.core.ledger.StateKeys;
+import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -79,5 +84,36 @@ public final class Catalog {
             }
         }
         return obstacles;
+    }
+
+    /**
+     * Names each table with rows in this state that a release would remove, after which no code could delete them. A
+     * rollback may do that, since it cannot wait, and the version that it replaces finds the rows again. The release
+     * must have no {@link #obstaclesTo obstacles}.
+     */
+    public List<String> rowsStrandedBy(Placement release, Rows state) {
+        List<String> stranded = new ArrayList<>();
+        if (PastReleases.mayInclude(state, release.release())) {
+            return stranded;
+        }
+        for (ServiceType next : release.program().services()) {
+            List<Shard> deployed = services.get(next.name());
+            if (deployed == null) {
+                continue;
+            }
+            for (TableType table : deployed.getFirst().service().tablesMissingFrom(next)) {
+                deployed.stream()
+                        .filter(shard -> hasRows(shard, table, state))
+                        .findFirst()
+                        .ifPresent(shard -> stranded.add(table + ": was removed, but has rows in " + shard.name()
+                                + " that would take memory for ever; delete them first, or keep the table's field"));
+            }
+        }
+        return stranded;
+    }
+
+    private static boolean hasRows(Shard shard, TableType table, Rows state) {
+        byte[] prefix = new Encoder(Long.BYTES).i64(shard.prefixOf(table)).toBytes();
+        return !StateKeys.under(state, prefix, 1).isEmpty();
     }
 }

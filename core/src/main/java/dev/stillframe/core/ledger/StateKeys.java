@@ -26,7 +26,8 @@ public final class StateKeys {
         ATTEMPT_RECEIPTS,
         CHANNELS,
         OUTGOING,
-        RECEIVED;
+        RECEIVED,
+        PAST_RELEASES;
 
         /** The start of a key in this space. */
         public Encoder key() {

@@ -51,6 +51,10 @@ final class DeployJob implements Job {
             return false;
         }
         List<String> obstacles = cut.run().catalog().obstaclesTo(placement);
+        if (obstacles.isEmpty() && !activating) {
+            // Not again on activation: the old code may have written a row since, and other groups have gone ahead.
+            obstacles = cut.run().catalog().rowsStrandedBy(placement, cut.run().state());
+        }
         if (!obstacles.isEmpty()) {
             leading.replies()
                     .refuse(
@@ -61,6 +65,7 @@ final class DeployJob implements Job {
             return true;
         }
         if (activating) {
+            cut.add(new Item.Retire(release));
             cut.add(new Item.Activate(release));
         }
         cut.want();

@@ -3,10 +3,12 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.call.Code;
+import dev.stillframe.core.call.Failure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An upgrade is checked against the deployed release alone, but rows outlive the release that dropped their table. */
+/** No deployment deletes rows, and only a rollback may leave them without a table. */
 class RemovedTableTest {
     private static final String SOURCE = """
             @Application(name = "shop", services = Store.class) class Shop {}
@@ -16,25 +18,50 @@ class RemovedTableTest {
 
                 @Exposed public static void put(Update cx, String unused) { cx.put(ROWS, %3$s); }
 
+                @Exposed public static void clear(Update cx, String unused) {
+                    for (var row : cx.scan(ROWS, null, null, 9)) { cx.delete(ROWS, row.key()); }
+                }
+
                 @Exposed public static String all(Read cx, String unused) { return "" + cx.scan(ROWS, null, null, 9); }
             }
             """;
 
-    @Test
-    void itsRowsComeBackForTheSameTypesAndNoOthers() {
-        byte[] first = release("Integer", "Integer", "7, 65");
-        byte[] without = TestJars.compile("""
-                @Application(name = "shop", services = Store.class) class Shop {}
+    private static final byte[] WITHOUT = TestJars.compile("""
+            @Application(name = "shop", services = Store.class) class Shop {}
 
-                @Service(name = "store") class Store {}
-                """);
-        Stage stage = new Stage(first, 1);
+            @Service(name = "store") class Store {}
+            """);
+
+    private final byte[] first = release("Integer", "Integer", "7, 65");
+
+    @Test
+    void aNewVersionMayRemoveOnlyAnEmptyTable() {
+        Stage stage = new Stage(first, 2);
+        stage.update(0, "store.put", "''").result();
+
+        for (int tries = 0; tries < 2; tries++) {
+            assertThat(stage.cluster.tryDeploy(3, WITHOUT, 1)).isInstanceOfSatisfying(Failure.class, failure -> {
+                assertThat(failure.code()).isEqualTo(Code.BAD_REQUEST);
+                assertThat(failure.message()).contains("store.rows: was removed, but has rows in store");
+            });
+        }
+        assertThat(rowsAfter(stage)).isEqualTo("[Row[key=7, value=65]]");
+
+        stage.update(0, "store.clear", "''").result();
+        stage.cluster.deploy(WITHOUT, 1);
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void afterARollbackItsRowsComeBackForTheSameTypesAndNoOthers() {
+        Stage stage = new Stage(WITHOUT, 1);
+        stage.cluster.deploy(first, 1);
         stage.update(0, "store.put", "''").result();
 
         for (byte[] retyped : List.of(release("Integer", "String", "0, \"\""), release("Long", "Integer", "0L, 0"))) {
-            assertThat(rowsAfter(stage, without, retyped)).isEqualTo("[]");
+            assertThat(rowsAfter(stage, WITHOUT, retyped)).isEqualTo("[]");
         }
-        assertThat(rowsAfter(stage, without, first)).isEqualTo("[Row[key=7, value=65]]");
+        assertThat(rowsAfter(stage, WITHOUT, first)).isEqualTo("[Row[key=7, value=65]]");
     }
 
     private static String rowsAfter(Stage stage, byte[]... releases) {

@@ -1,0 +1,42 @@
+package dev.stillframe.core.catalog;
+
+import dev.stillframe.core.ledger.StateKeys;
+import dev.stillframe.core.state.Draft;
+import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.wire.Decoder;
+import dev.stillframe.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The last versions of an application that a group has replaced, by which it tells a rollback from an upgrade. */
+public final class PastReleases {
+    private static final int KEPT = 32;
+
+    private PastReleases() {}
+
+    /** Notes the version that a release is about to replace. For a new application it begins an empty list. */
+    public static void retireFor(Draft state, Release next) {
+        byte[] row = state.get(keyOf(next));
+        List<String> versions = row == null ? new ArrayList<>() : new Decoder(row).list(Decoder::string);
+        for (Release active : Deployment.of(state.get(Deployment.key())).releases()) {
+            if (active.application().equals(next.application())) {
+                versions.remove(active.version());
+                versions.add(active.version());
+            }
+        }
+        List<String> kept = versions.subList(Math.max(0, versions.size() - KEPT), versions.size());
+        state.put(
+                keyOf(next),
+                new Encoder().list(kept, (version, out) -> out.string(version)).toBytes());
+    }
+
+    /** An application that Stillframe 0.1.0 deployed has no list, so any version may have run before. */
+    static boolean mayInclude(Rows state, Release release) {
+        byte[] row = state.get(keyOf(release));
+        return row == null || new Decoder(row).list(Decoder::string).contains(release.version());
+    }
+
+    private static byte[] keyOf(Release release) {
+        return StateKeys.Space.PAST_RELEASES.key().string(release.application()).toBytes();
+    }
+}
