@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +41,16 @@ class HttpServerTest {
     private final HttpServer server = new HttpServer(transport, address, new Tls.Off(), CAPACITY, this::route);
     private final List<Runnable> held = new ArrayList<>();
     private int echoes;
+
+    @Test
+    void capacityFollowsWhatTheNodeCanSpare() {
+        var spareBytes = new AtomicLong(1L << 30);
+        var capacity = HttpServer.Capacity.of(1L << 30, MAX_BODY_BYTES, spareBytes::get);
+        assertThat(capacity.bufferedBytes()).isEqualTo(128 << 20);
+
+        spareBytes.set(30 << 20);
+        assertThat(capacity.bufferedBytes()).isEqualTo(30 << 20);
+    }
 
     private Route route(HttpRequest head) {
         return new Route(
