@@ -38,6 +38,6 @@ public final class Limits {
         return with(Limit.ALLOCATION_BYTES, Math.min(get(Limit.ALLOCATION_BYTES), heapBytes / 4))
                 .with(
                         Limit.CHECKPOINT_BYTES,
-                        Math.min(get(Limit.CHECKPOINT_BYTES), heapBytes / (heapBytes < 256 << 20 ? 32 : 20)));
+                        Math.min(get(Limit.CHECKPOINT_BYTES), heapBytes / (heapBytes < 512 << 20 ? 64 : 20)));
     }
 }

@@ -23,7 +23,7 @@ public final class Memory {
     /** Enough to read or write the largest value, and to receive the largest jar. */
     private static final long LEAST_LARGE_BYTES = 16 << 20;
 
-    private static final long LEAST_SMALL_BYTES = 4 << 20;
+    private static final long LEAST_SMALL_BYTES = 3 << 20;
     private static final long LEAST_HTTP_BYTES = 19 << 20;
 
     /** What takes from the room. */
@@ -60,6 +60,7 @@ public final class Memory {
                         Limit.SNAPSHOT_HEAP_PERCENT,
                         Limit.ROW_CACHE_HEAP_PERCENT,
                         Limit.TABLE_COPY_HEAP_PERCENT,
+                        Limit.RESULT_CACHE_HEAP_PERCENT,
                         Limit.LOG_HEAP_PERCENT)
                 .mapToLong(settings::heapShareBytes)
                 .sum();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.cluster.Memory.Holder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryTest {
@@ -26,6 +27,22 @@ class MemoryTest {
                         .isLessThan(heap - 8 * MIB);
             }
         }
+    }
+
+    /** Idempotency keys are part of the state, and what an update writes is about to be. */
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "(?!STATE|IDEMPOTENCY|WRITE).*_HEAP_PERCENT")
+    void noShareIsLeftOutOfTheSum(Limit share) {
+        Settings usual = lastOf(3, 1024 * MIB);
+        Settings without = new Settings(
+                usual.topology(),
+                usual.self(),
+                usual.limits().with(share, 0),
+                new byte[32],
+                new byte[32],
+                usual.heapBytes());
+
+        assertThat(Memory.standingBytes(usual) - Memory.standingBytes(without)).isEqualTo(usual.heapShareBytes(share));
     }
 
     @Test
