@@ -58,6 +58,26 @@ data: ZGC gives each large array whole pages of 2 MiB. Counting that was not eno
 leak, only shares that left no room for the one value being parsed, so a node now keeps 48 MiB out of them. The serial
 collector wastes no pages, but was no cure: with it a flood of 2 MB puts still ended two nodes.
 
+## A full group
+
+Two groups of three, with heaps of 256 MiB, were filled to their limit. For 15 s, 150 clients sent one group puts of 1 and
+1.9 MB, reads of 1 MB rows, updates that read such rows, and reads of 140,000 absent keys. All shared six cores of a busy machine.
+
+| | Floods in which a node ran out |
+|---|---|
+| `f0c78e4` | 5 of 5 |
+| Calls share what the state leaves | 1 of 8 |
+
+The shares came to far more than the heap, but the largest thing beside the state in one dump had no share at all: 57 MB of
+log since the last checkpoint. Fixed shares that add up were not tried, since a node with a small state would have lost most
+of its room for nothing. So `Memory` sets aside what a follower cannot refuse, and calls share the rest.
+
+The node that still ran out held over 50 MB for one read's 140,000 lookups, which count as nothing when their rows are absent,
+and 26 MB of batches that were arriving on four links. A surviving node is not a well one: small reads took over a second,
+and most failed, as they did before.
+
+Both rows predate the cache of results. To make room for its share, heaps under 512 MiB now take checkpoints sooner.
+
 ## Still open
 
 Under floods of megabyte values a heap of 128 or 256 MiB stalls on allocation. Small calls then take hundreds of
