@@ -24,9 +24,9 @@ Each cell has the p50 of three runs, in ms.
 | `560d2b8` | 1.2, 1.7, 1.4 | 40, 47, 188 | 123, 111, 60 |
 | `f0c78e4` | 1.8, 1.5, 1.8 | 36, 46, 189 | 121, 128, 570 |
 | Bodies and JSON gathered in pieces, and slack in `Encoder` (**kept**) | 2.0, 1.8, 1.3 | 150, 49, 48 | 363, 101, 93 |
-| That, and a trial change to the codecs | 2.5, 1.8, 2.3 | 15, 13, 13 | 62, 56, 68 |
+| That, and a change to the codecs (**kept**) | 2.5, 1.8, 2.3 | 15, 13, 13 | 62, 56, 68 |
 
-The change that was kept allocates less, but these runs cannot show that it is faster. The trial weighs a long string exactly,
+The first change allocates less, but these runs cannot show that it is faster. The second weighs a long string exactly,
 writes ASCII in one copy, and moves a body in place to make room for its length.
 
 ## Wrong guesses

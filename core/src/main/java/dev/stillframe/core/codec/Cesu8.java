@@ -12,6 +12,9 @@ import java.nio.charset.StandardCharsets;
 final class Cesu8 {
     static final int MAX_BYTES_PER_CHAR = 3;
 
+    /** From this length, ASCII is quicker to write as one copy. */
+    private static final int BULK_CHARS = 256;
+
     private Cesu8() {}
 
     static void write(char c, Encoder out) {
@@ -49,7 +52,20 @@ final class Cesu8 {
         return new MalformedException("a string has bytes that are no character");
     }
 
+    static long length(String text) {
+        long bytes = text.length();
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            bytes += c < 0x80 ? 0 : c < 0x800 ? 1 : 2;
+        }
+        return bytes;
+    }
+
     static void write(String text, Encoder out) {
+        if (text.length() > BULK_CHARS && length(text) == text.length()) {
+            out.raw(text.getBytes(StandardCharsets.ISO_8859_1));
+            return;
+        }
         for (int i = 0; i < text.length(); i++) {
             write(text.charAt(i), out);
         }

@@ -11,7 +11,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodType;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -201,8 +200,11 @@ public abstract class Codec extends Part {
         if (header < 0x80) {
             out.buffer()[start - 1] = (byte) header;
         } else {
-            byte[] body = Arrays.copyOfRange(out.buffer(), start, out.size());
-            out.truncate(start - 1).varint(header).raw(body);
+            // The length needs more than its one byte, so the body moves up.
+            int end = out.size();
+            int more = out.varint(header).size() - end - 1;
+            System.arraycopy(out.buffer(), start, out.buffer(), start + more, end - start);
+            out.truncate(start - 1).varint(header).truncate(end + more);
         }
     }
 

@@ -8,13 +8,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Strings, in {@link Cesu8}. */
 final class StringCodec extends ScalarCodec implements Textual {
+    /** A longer string is weighed exactly. Its bound could pass a limit, and it would then be encoded only to be measured. */
+    private static final int EXACT_FROM_CHARS = 64 << 10;
+
     StringCodec() {
         super(String.class, 0);
     }
 
     @Override
     Object visitBody(Object value, int depth, Walk walk) {
-        walk.add((long) Cesu8.MAX_BYTES_PER_CHAR * ((String) value).length());
+        String text = (String) value;
+        walk.add(
+                text.length() > EXACT_FROM_CHARS
+                        ? Cesu8.length(text)
+                        : (long) Cesu8.MAX_BYTES_PER_CHAR * text.length());
         return value;
     }
 

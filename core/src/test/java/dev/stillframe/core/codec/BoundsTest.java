@@ -34,6 +34,20 @@ class BoundsTest {
     }
 
     @Test
+    void longTextsReadBackAndAreWeighedNearlyExactly() {
+        Codec codec = codec(String.class);
+        for (String last : List.of("x", "\u00e9", "\u20ac", "\ud800")) {
+            for (int length : List.of(126, 300, 16_382, 100_000, 2_100_000)) {
+                String text = "x".repeat(length) + last;
+                byte[] bytes = codec.toBytes(text);
+
+                assertThat(codec.fromBytes(bytes)).isEqualTo(text);
+                assertThat(codec.weigh(text)).isBetween((long) bytes.length, bytes.length + 40_000L);
+            }
+        }
+    }
+
+    @Test
     void sixtyFourLevelsPassInEveryDirection() {
         Codec codec = codec(Fork.class);
         Fork deepest = forks(64, false);
