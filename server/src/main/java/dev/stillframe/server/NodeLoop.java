@@ -34,11 +34,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Joins a replica to its sockets and disk, and gives it turns. The thread that makes a node owns it. */
-final class Node {
+final class NodeLoop {
     /** Service code runs on the node's stack, and must meet its counted depth limit before it meets the real one. */
     static final long STACK_BYTES = 64 << 20;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final Logger LOG = LoggerFactory.getLogger(NodeLoop.class);
     private static final long MAX_WAIT_MICROS = 1_000_000;
     private static final long SWEEP_NANOS = 1_000_000_000;
 
@@ -54,7 +54,7 @@ final class Node {
     private boolean drained;
     private long turnNanos;
 
-    Node(NodeFolder folder, boolean allowFaults) throws IOException {
+    NodeLoop(NodeFolder folder, boolean allowFaults) throws IOException {
         ClusterConfig config = folder.config();
         Member self = folder.member();
         long heapBytes = Runtime.getRuntime().maxMemory();

@@ -23,10 +23,10 @@ public final class NodeMain {
     /** Runs until a signal or a failure ends the process. */
     public static void run(Path path, boolean allowFaults) throws InterruptedException {
         NodeFolder folder = NodeFolder.open(path);
-        var started = new CompletableFuture<Node>();
+        var started = new CompletableFuture<NodeLoop>();
         Runnable life = () -> {
             try {
-                started.complete(new Node(folder, allowFaults));
+                started.complete(new NodeLoop(folder, allowFaults));
             } catch (IOException | MalformedException | ClusterException e) {
                 started.completeExceptionally(e);
                 return;
@@ -34,10 +34,10 @@ public final class NodeMain {
             started.join().run();
         };
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
-        Thread thread = new FastThreadLocalThread(null, life, "node", Node.STACK_BYTES);
+        Thread thread = new FastThreadLocalThread(null, life, "node", NodeLoop.STACK_BYTES);
         thread.start();
         try {
-            Node node = started.join();
+            NodeLoop node = started.join();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, thread), "stop"));
             thread.join();
         } catch (CompletionException e) {
@@ -58,7 +58,7 @@ public final class NodeMain {
         });
     }
 
-    private static void stop(Node node, Thread thread) {
+    private static void stop(NodeLoop node, Thread thread) {
         node.stop();
         try {
             LOG.info(thread.join(STOP_PATIENCE) ? "stopped" : "stopped with calls still under way");

@@ -14,7 +14,7 @@ final class ThreadWorker implements Worker {
         this.thread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
                 .name(name)
                 .daemon()
-                .stackSize(Node.STACK_BYTES)
+                .stackSize(NodeLoop.STACK_BYTES)
                 .factory());
         this.loop = loop;
     }
