@@ -67,16 +67,17 @@ Two groups of three, with heaps of 256 MiB, were filled to their limit. For 15 s
 |---|---|
 | `f0c78e4` | 5 of 5 |
 | Calls share what the state leaves | 1 of 8 |
+| That, and every row that a read touches counts | 0 of 3 |
 
 The shares came to far more than the heap, but the largest thing beside the state in one dump had no share at all: 57 MB of
 log since the last checkpoint. Fixed shares that add up were not tried, since a node with a small state would have lost most
 of its room for nothing. So `Memory` sets aside what a follower cannot refuse, and calls share the rest.
 
-The node that still ran out held over 50 MB for one read's 140,000 lookups, which count as nothing when their rows are absent,
+The node that still ran out held over 50 MB for one read's 140,000 lookups, which counted as nothing when their rows were absent,
 and 26 MB of batches that were arriving on four links. A surviving node is not a well one: small reads took over a second,
 and most failed, as they did before.
 
-Both rows predate the cache of results. To make room for its share, heaps under 512 MiB now take checkpoints sooner.
+All rows predate the cache of results. To make room for its share, heaps under 512 MiB now take checkpoints sooner.
 
 ## Still open
 

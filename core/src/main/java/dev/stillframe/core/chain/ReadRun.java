@@ -380,7 +380,7 @@ final class ReadRun extends Run implements Read {
     }
 
     private boolean count(int rowLength) {
-        return count(Range.ROW_OVERHEAD_BYTES + rowLength, HeapBytes.of(rowLength));
+        return count(Range.ROW_OVERHEAD_BYTES + rowLength, Range.ROW_OVERHEAD_BYTES + HeapBytes.of(rowLength));
     }
 
     /** Counts rows as allocation, and returns false if the chain was refused for it. */

@@ -23,6 +23,10 @@ class FullGroupTest {
                 // A row of this size counts as 2 MiB.
                 @Exposed public static void add(Update cx, int key) { cx.put(ROWS, key, "x".repeat(530_000)); }
                 @Exposed public static int take(Update cx, String text) { return text.length(); }
+                @Exposed public static int absent(Read cx, int keys) {
+                    for (int key = 1; key <= keys; key++) { cx.get(ROWS, -key); }
+                    return keys;
+                }
                 @Exposed public static int hoard(Read cx, int bytes) {
                     return new byte[bytes].length + cx.call(Back::zero, 0);
                 }
@@ -42,6 +46,14 @@ class FullGroupTest {
 
         assertThat(stage.read(0, "front.hoard", 30_000_000).code()).isEqualTo("overloaded");
         assertThat(stage.read(0, "front.hoard", 10_000_000).code()).isEqualTo("ok");
+    }
+
+    @Test
+    void rowsThatAreAbsentTakeRoomToo() {
+        fill();
+
+        assertThat(stage.read(0, "front.absent", 140_000).code()).isEqualTo("overloaded");
+        assertThat(stage.read(0, "front.absent", 10_000).code()).isEqualTo("ok");
     }
 
     @Test

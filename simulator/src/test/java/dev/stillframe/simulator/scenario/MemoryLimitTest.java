@@ -176,7 +176,10 @@ class MemoryLimitTest {
 
     @Test
     void eachRowCountsAsAllocationHoweverSmallItIs() {
-        assertThat(stage.read(0, "shop.miss", 600_000).message()).contains("allocation_bytes");
+        Stage roomy = new Stage(JAR, 1, Limits.DEFAULTS, 2L << 30, 1);
+
+        assertThat(roomy.read(0, "shop.miss", 600_000).message()).contains("allocation_bytes");
+        assertThat(stage.read(0, "shop.miss", 600_000).code()).isEqualTo("overloaded");
         assertThat(stage.update(0, "shop.search", 600_000).message()).contains("allocation_bytes");
     }
 
