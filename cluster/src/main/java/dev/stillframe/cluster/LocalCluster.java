@@ -21,6 +21,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final int LOG_TAIL_BYTES = 2_000;
     private static final int SMALLEST_CROWD = 32;
+    private static final long CROWD_PER_CORE = 4;
     private static final int LIKELY_RUNNERS = 3;
 
     private final ClusterFolder folder;
@@ -119,7 +120,7 @@ public final class LocalCluster implements AutoCloseable {
                 .filter(member -> member.host().equals(host))
                 .count();
         if (nodes >= SMALLEST_CROWD
-                && nodes > 2L * Runtime.getRuntime().availableProcessors()
+                && nodes > CROWD_PER_CORE * Runtime.getRuntime().availableProcessors()
                 && !isLikelyRunner(node)) {
             // So many JVMs, each warming up to its optimising compiler, would leave too few cores for the work.
             flags.add("-XX:TieredStopAtLevel=1");
