@@ -39,6 +39,7 @@ public final class NodeMain {
         try {
             NodeLoop node = started.join();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, thread), "stop"));
+            HugePages.start();
             thread.join();
         } catch (CompletionException e) {
             throw ClusterException.of(folder.member().id() + " cannot start", e);

@@ -1,0 +1,123 @@
+package dev.stillframe.server;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandleProxies;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has Linux map the node's memory with huge pages, which ZGC can only do on a host that is set up for it. A process that is
+ * killed keeps its sockets open until its memory is unmapped, and with small pages clients and peers would go on sending
+ * to it for 70 ms for each gigabyte.
+ */
+final class HugePages {
+    private static final Logger LOG = LoggerFactory.getLogger(HugePages.class);
+    private static final Path SMAPS = Path.of("/proc/self/smaps");
+    private static final int MADV_COLLAPSE = 25;
+    private static final long PAGE_BYTES = 2 << 20;
+    private static final long STEP_BYTES = 4 * PAGE_BYTES;
+    private static final long PERIOD_NANOS = 10_000_000_000L;
+    private static final int MOST_PERIODS = 64;
+
+    /** A mapping that is anonymous or the heap's, and its figures in kilobytes. */
+    private static final Pattern ENTRY = Pattern.compile(
+            "^(?<start>\\p{XDigit}++)-(?<end>\\p{XDigit}++) rw\\S++ \\S++ \\S++ \\d++ *+(?:/memfd:java_heap[^\\n]*+)?\\n"
+                    + ".*?^Rss: *(?<resident>\\d+).*?^AnonHugePages: *(?<huge>\\d+).*?^ShmemPmdMapped: *(?<shared>\\d+)",
+            Pattern.MULTILINE | Pattern.DOTALL);
+
+    /** POSIX's {@code madvise}. */
+    public interface Advise {
+        int call(long address, long bytes, int advice);
+    }
+
+    /** Addresses from {@code start} up to {@code end}. */
+    record Mapping(long start, long end) {}
+
+    private HugePages() {}
+
+    static void start() {
+        if (System.getProperty("os.name").equals("Linux")) {
+            Thread.ofPlatform().name("huge-pages").daemon().start(HugePages::follow);
+        }
+    }
+
+    /** The writable memory, in a process's {@code smaps}, that is mostly resident and has small pages to spare. */
+    static List<Mapping> worthCollapsing(String smaps) {
+        List<Mapping> found = new ArrayList<>();
+        for (Matcher entry = ENTRY.matcher(smaps); entry.find(); ) {
+            var mapping = new Mapping(
+                    Math.ceilDiv(Long.parseLong(entry.group("start"), 16), PAGE_BYTES) * PAGE_BYTES,
+                    Long.parseLong(entry.group("end"), 16) / PAGE_BYTES * PAGE_BYTES);
+            long kilobytes = (mapping.end() - mapping.start()) >> 10;
+            long huge = Long.parseLong(entry.group("huge")) + Long.parseLong(entry.group("shared"));
+            if (huge < kilobytes && 3 * Long.parseLong(entry.group("resident")) >= 2 * kilobytes) {
+                found.add(mapping);
+            }
+        }
+        return found;
+    }
+
+    /** Looks whenever the heap has changed size, and otherwise less and less often. */
+    private static void follow() {
+        Advise advise = null;
+        long heapBytes = 0;
+        int pause = 1;
+        for (int waited = 1; ; waited++) {
+            LockSupport.parkNanos(PERIOD_NANOS);
+            boolean resized = Runtime.getRuntime().totalMemory() != heapBytes;
+            if (resized || waited >= pause) {
+                heapBytes = Runtime.getRuntime().totalMemory();
+                pause = resized ? 1 : Math.min(2 * pause, MOST_PERIODS);
+                waited = 0;
+                advise = advise == null ? link() : advise;
+                for (Mapping mapping : worthCollapsing(smaps())) {
+                    collapse(mapping, advise);
+                }
+            }
+        }
+    }
+
+    /**
+     * The kernel copies each page, and the node may have to wait for one, so this rests for as long as it works. The advice
+     * changes no contents, so it does no harm if it fails, as before Linux 6.1, or if the mapping has changed meanwhile.
+     */
+    private static void collapse(Mapping mapping, Advise advise) {
+        for (long at = mapping.start(); at < mapping.end(); at += STEP_BYTES) {
+            long began = System.nanoTime();
+            advise.call(at, Math.min(STEP_BYTES, mapping.end() - at), MADV_COLLAPSE);
+            LockSupport.parkNanos(System.nanoTime() - began);
+        }
+    }
+
+    private static String smaps() {
+        try {
+            return Files.readString(SMAPS, StandardCharsets.ISO_8859_1);
+        } catch (IOException e) {
+            LOG.warn("cannot read {}", SMAPS, e);
+            return "";
+        }
+    }
+
+    @SuppressWarnings("restricted")
+    private static Advise link() {
+        Linker linker = Linker.nativeLinker();
+        return MethodHandleProxies.asInterfaceInstance(
+                Advise.class,
+                linker.downcallHandle(
+                        linker.defaultLookup().findOrThrow("madvise"),
+                        FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT)));
+    }
+}
