@@ -28,30 +28,40 @@ final class Breadth {
                 settings.hasGrid() ? Long.MAX_VALUE : settings.limits().get(Limit.POOLED_READ_GROUPS);
     }
 
-    /** A read that asks for more than a frame stays where it arrived. */
     boolean isWide(Request request) {
-        if (request.consistency() != Consistency.FRAME
-                || request.proof()
-                || request.trace()
-                || request.argument().length > MOST_ARGUMENT_BYTES) {
-            return false;
-        }
-        Average average = methods.get(methodOf(request));
+        Average average = mayTravel(request) ? methods.get(methodOf(request)) : null;
         return average != null && Math.round(average.groups) >= wideGroups;
+    }
+
+    /** Whether a read could be wide, and this node has never run its method. */
+    boolean isUnknown(Request request) {
+        return mayTravel(request) && !methods.containsKey(methodOf(request));
     }
 
     /** Hears how many groups an answer touched. Only methods that exist have answers. */
     void answered(Request request, int groups) {
-        if (methods.size() == MOST_METHODS) {
-            methods.clear();
-        }
-        Average average = methods.computeIfAbsent(methodOf(request), _ -> new Average());
+        Average average = averageOf(request);
         average.groups += average.groups == 0 ? groups : (groups - average.groups) / MEMORY;
     }
 
     /** Hears that a runner has found a method narrow. */
-    void forget(Request request) {
-        methods.remove(methodOf(request));
+    void narrowed(Request request) {
+        averageOf(request).groups = 0;
+    }
+
+    private Average averageOf(Request request) {
+        if (methods.size() == MOST_METHODS) {
+            methods.clear();
+        }
+        return methods.computeIfAbsent(methodOf(request), _ -> new Average());
+    }
+
+    /** A read that asks for more than a frame stays where it arrived. */
+    private static boolean mayTravel(Request request) {
+        return request.consistency() == Consistency.FRAME
+                && !request.proof()
+                && !request.trace()
+                && request.argument().length <= MOST_ARGUMENT_BYTES;
     }
 
     private static Method methodOf(Request request) {

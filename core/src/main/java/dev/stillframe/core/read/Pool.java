@@ -58,6 +58,7 @@ public final class Pool {
     private long countedAt;
     private long narrowAt;
     private long reportAt;
+    private long warmUntil;
 
     public Pool(Node node, Leaders leaders) {
         Topology topology = node.topology();
@@ -154,6 +155,7 @@ public final class Pool {
         Member member = memberOf(from);
         member.effort = effort;
         member.effortUntil = node.now() + REPORT_LIFE_MICROS;
+        warmUntil = from == node.self() ? warmUntil : member.effortUntil;
         member.probationSince = member.probationSince == 0 ? node.now() : member.probationSince;
         if (node.now() - member.probationSince >= member.probationMicros) {
             member.probationMicros = 0;
@@ -190,6 +192,11 @@ public final class Pool {
             return;
         }
         narrowAt = node.now() + NARROW_AFTER_MICROS;
+    }
+
+    /** Whether another member is running wide reads. */
+    boolean hasWarmRunner() {
+        return node.now() < warmUntil;
     }
 
     public int runners() {

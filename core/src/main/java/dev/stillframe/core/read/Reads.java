@@ -136,7 +136,7 @@ public final class Reads {
             admission.helped();
         }
         if (!relayed.wide() && response instanceof Answer) {
-            local.breadth.forget(reading.request);
+            local.breadth.narrowed(reading.request);
         }
         answer(reading, response);
     }

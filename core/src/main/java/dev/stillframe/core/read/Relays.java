@@ -52,7 +52,7 @@ final class Relays {
      * @param fit whether this node could run it
      */
     boolean toRunner(Reading reading, long frame, boolean fit) {
-        if (!belongsToPool(reading)
+        if (!(belongsToPool(reading) || isColdFor(reading))
                 || reading.relays >= MOST / 2
                 || reading.deadlineAt - node.now() + PATIENCE_MICROS * reading.relays < LEAST_POOLED_MICROS) {
             return false;
@@ -125,6 +125,11 @@ final class Relays {
             pool.back(reading.runner);
             reading.runner = Pool.NOBODY;
         }
+    }
+
+    /** The first run of a method holds a new JVM up for tenths of a second, which a pool that is at work can spare it. */
+    private boolean isColdFor(Reading reading) {
+        return pool.hasWarmRunner() && breadth.isUnknown(reading.request);
     }
 
     private Relay relay(Reading reading, long frame, int target) {

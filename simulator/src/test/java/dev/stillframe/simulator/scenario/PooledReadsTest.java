@@ -92,6 +92,26 @@ class PooledReadsTest {
     }
 
     @Test
+    void aRestartedDoorRunsNoWideReadWhileItsPoolIsAtWork() {
+        Machine runner = findRunner();
+        door.cutPower();
+        door.start();
+        cluster.awaitReady();
+        for (int passed = 0; passed < 300; passed += 2) {
+            start(runner, "front.page", true, 2);
+            stage.runFor(2);
+        }
+
+        assertAnswered(start(door, "front.page", true, 1), "111");
+        assertAnswered(start(door, "front.narrow", 0, 1), "1");
+        assertThat(door.replica().status().serviceCalls().getOrDefault("front", 0L))
+                .isZero();
+
+        assertAnswered(start(door, "front.narrow", 0, 1), "1");
+        assertThat(pagesRun(door)).as("it has heard that this one is narrow").isOne();
+    }
+
+    @Test
     void aDeadRunnerCostsOnlyTime() {
         findRunner().cutPower();
 
