@@ -50,8 +50,8 @@ otherwise idle virtual machine with 32 AMD EPYC cores. The generator kept its ow
 A failed page counts as infinitely slow. Only the end of each report was kept, so for runs 3 and 5 the p99 is inferred from
 the failures, and the cores are the sum of the groups'. No page was wrong, and all six runs broke the file's latency rules.
 
-C1 won each pair on both p99 and CPU, so `LocalCluster` picks it for 32 nodes or more at over two a core. That threshold
-is a guess, since only this shape was run. The compiler is not the whole overhead: C1 still takes 22 to 24 cores. And these
+C1 won each pair on both p99 and CPU, so `LocalCluster` picked it for 32 nodes or more at over two a core. It is
+[now four](warm-up.md). The compiler is not the whole overhead: C1 still takes 22 to 24 cores. And these
 runs show only a cold cluster. After 86 s of warm-up, [the first comparison](peers.md#the-first-comparison) had a p99 of 139 ms on 22.2 cores
 at this rate with both compilers, on an older commit and at scale 0.1. That is better than any run here, so C1 may well lose
 once the JVMs are warm. The two were not compared warm.
@@ -74,8 +74,10 @@ The two were not compared on separate machines with all else equal.
 
 - **First touches of memory were the peak's tail.** A new page of 2 MiB costs 1.5 ms, and a node reaches 4.4 GiB. But the
   fill has touched nearly all of it before the first page is served. It matters only where the state is small, as at 120 groups.
-- **A tiny young generation would stay in cache and pause for a millisecond.** It paused for 15. We did not find out
-  why. Ten seconds of snapshots all survive, and a third of the pause was in the kernel, which suggests first touches of memory.
+- **A tiny young generation would stay in cache and pause for a millisecond.** It paused for 15. A later log of G1 with 32 MB
+  showed 9 to 10 MB copied in a pause. Pauses had put the nodes behind, and the reads that queue then all survive, which lengthens the
+  next pause. With its own sizing G1 cost 284 µs a page on 5 groups of 3 at 29,000, against ZGC's 351, but its p99 was 45 ms against 22.
+  Shenandoah cost 368, and 425 when generational. Those were single runs, and the generator had the same flags.
 - **The work is a microsecond a sub-read.** It is, in a loop. A pointer chase over just 4 MB took 170 ns a step on most of 38
   machines, against 15 ns on two that had the last cache level to themselves, and 300 ns over 512 MB. So anything
   beyond the core's own 1 MB is a trip to memory, and a node that sleeps between turns comes back to cold code and data.

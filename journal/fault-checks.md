@@ -121,7 +121,32 @@ So at the peak the loss is more than one second allows, and a run passes only if
 Each of the generator's threads loses a request of its own before it passes a node over. `c4965df` had them share what they
 saw. A review found that this keeps the rules but makes them easier to pass, so `9d7997f` took it back. It had made no difference that these runs show. The runs at `381686e`
 and `f1a512e` had it. A client that sends to the node with the fewest requests under way would lose far less, and would be
-a still easier test. What would help in the system is sockets that close at once, and we found no way to that from Java.
+a still easier test.
+
+### Closing sooner
+
+The guess about unmapping was right. Timed from `kill -9` until a client's socket closed, on an idle machine, three nodes each:
+
+| Design | Resident | Closed after, ms |
+|---|--:|---|
+| ZGC, as it was | 2.1 GB | 120 to 144 |
+| Shenandoah with transparent huge pages; generational; and that with its whole heap committed at the start | 2.1 GB | 192 to 220; 274; 45 to 51 |
+| G1 with transparent huge pages, which [pauses too long](collector.md#wrong-guesses) | 1.1 to 1.4 GB | 20 to 29 |
+| A spare thread of low priority with its own file table, meant to exit last and so do the unmapping | 0.6 GB, in a small program | About 50, as without it. Under 8 in 6 of 80 tries |
+| `MADV_COLLAPSE` on ZGC's heap | 2.1 GB | 38 to 41 |
+| The same on all memory that is in use (**kept**) | 2.1 GB | 18 to 20 |
+
+ZGC's heap is shared memory, which Linux gives small pages unless the host is set up otherwise. But a process may ask for its own
+to be collapsed, and a gigabyte then unmaps in 0.6 ms, not 72. A second process that shared the address space would also take the
+unmapping out of the way. It was not built, since every monitor would count each node twice.
+
+The price is a copy of each page, about 3 s of CPU a gigabyte on these machines, and it saved no CPU that we could measure. In two
+runs just after nine heaps had been collapsed at once from outside, the p99 was 170 and 86 ms, against 16 and 23 before. We did not
+find out why, and have not seen it since a node does this itself, with rests.
+
+At 8,000 pages a second on one machine, where heaps are only 343 MB, the kills cost 99 requests at `6bc580d`, which failed with 98.86%
+good in that second. With the heap alone collapsed they cost 97, and 99.09% passed. [The promises](../docs/promises.md#measured) have the run with
+all memory collapsed. The gain should be largest with the 4.8 GB heaps of the 84 machines, where **it has not been run**.
 
 ## Still open
 

@@ -47,5 +47,5 @@ misses in a large array and a fill is two more, which is about what a fetch cost
 it takes round trips out of hot pages, and because it is what keeps `auth` and `promotions` from serving every listing in
 a larger cluster.
 
-Reusing results as well as rows was not built. `listing` takes the session, so its results differ for every user, and the
-calls below it cost less to run than a lookup would.
+Reusing results as well as rows was not built at first. `listing` takes the session, so its results differ for every user, and we
+took the calls below it to cost less to run than a lookup would. [Some of them do not](result-reuse.md).

@@ -16,7 +16,7 @@ traffic for each pair, served 31,000 pages a second at 276 µs and 1.7 batches a
 | Every node runs its own reads | 924 | The old design |
 | One or two siblings in each group run the group's reads | 384, with two | Not built. Siblings are in different sites, and their links carry nothing else of a read's |
 | A few of the replicas with one number run those replicas' reads | 294 with two in each pool, 532 with four | **Kept.** A runner already exchanges a batch with each member for rows, so reads and answers ride for nothing |
-| Reuse whole results, such as a seller's profile | No change | Not built. A hit is six to eight cache misses on cold objects, which we estimated to save 6 µs a page |
+| Reuse whole results, such as a seller's profile | No change | Not built then: a hit is six to eight cache misses on cold objects, which we estimated to save 6 µs a page. [Built later](result-reuse.md), as bytes |
 
 ## Measured
 

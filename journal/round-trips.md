@@ -44,8 +44,8 @@ Generated code (`91fb040`) brought that to about 4%. A cached row is now decoded
 
 ## What is left
 
-- A row of the runner's own group is found by a descent of the tree, a dozen cache misses: 2.6% of the cluster.
-- Scans are not cached, so every search makes ten.
+- A row of the runner's own group took a descent of the tree, 2.6% of the cluster, and every search made ten scans. Both are
+  [now cached](result-reuse.md).
 - Between 0.4 and 0.7 million rows a second were still being copied in these runs, and 0.16 million at `ae4a42d`. We expected
   none. Runners that come and
   go at the end of the line are the likely cause, and it was not traced.
