@@ -232,10 +232,15 @@ final class Upstream {
             troubleSince = node.now();
         }
         lastTroubleAt = node.now();
+        boolean tooOld = errand.tooOld >= node.topology().majority();
+        if (tooOld) {
+            // The group has answered, and the fault is the frame's.
+            troubleSince = 0;
+        }
         if (!errand.keepIfWanted(node.now())) {
             return false;
         }
-        if (errand.tooOld >= node.topology().majority()) {
+        if (tooOld) {
             errand.fail(new Failure(
                     Code.UNAVAILABLE,
                     "the frame has left the window of " + Topology.groupName(group) + " ("
