@@ -234,6 +234,28 @@ class RegressionTest {
     }
 
     @Test
+    void aFrameThatWasTooOldForAGroupIsNotHeldAgainstItLater() {
+        start(2, 1, Limits.DEFAULTS.with(Limit.SNAPSHOT_WINDOW_MS, 1));
+        runFor(SECOND);
+        cluster.network().add(LinkFault.lag(Set.of(0), Set.of(1), 18 * MILLISECOND));
+        List<Response> first = new ArrayList<>();
+        for (int i = 0; i < 40; i++) {
+            cluster.submit(1, request("cell-1", new Argument.Put("b", "v")), _ -> {});
+            if (i == 10) {
+                cluster.submit(0, read("cell-1", null, 1_000, Consistency.FRAME), first::add);
+            }
+            runFor(5 * MILLISECOND);
+        }
+        assertThat(((Failure) first.getFirst()).message()).contains("left the window");
+        runFor(1_400 * MILLISECOND);
+
+        cluster.network().add(LinkFault.lag(Set.of(1), Set.of(0), 150 * MILLISECOND));
+
+        assertThat(cluster.call(0, read("cell-1", null, 1_000, Consistency.FRAME)))
+                .isInstanceOf(Answer.class);
+    }
+
+    @Test
     void aReplicatedReadWhoseRoundsOutlastTheSnapshotWindowIsStillAnswered() {
         start(2, 3, Limits.DEFAULTS.with(Limit.SNAPSHOT_WINDOW_MS, 400));
         cluster.machines().forEach(machine -> machine.drive().slowBy(80 * MILLISECOND));
