@@ -1,9 +1,8 @@
 # The baseline, and main against it
 
 `f2387b8` is the first commit on which the main job ran. It was meant to serve 2,000 pages a second on 12 groups of 7
-processes, with a p99 under 300 ms and no wrong answer. **It did. `381686e` has under a third of its p99**, for the same
-CPU and 1.7 times the memory, and still misses the goal of 30 ms on that layout. On 6 groups of 3 it meets the goal at ten
-times the rate.
+processes, with a p99 under 300 ms and no wrong answer. **It did. `28482a1` has under a quarter of its p99**, for a sixth less
+CPU and 1.8 times the memory, and met the goal of 30 ms on that layout in two runs of three.
 
 In each comparison the two commits took turns on a virtual machine with 32 AMD EPYC cores, 126 GiB and JDK 25.0.3, which
 ran nothing else but the generator. Each run had a new cluster. No request failed. *Wait* is how long the host kept the
@@ -14,6 +13,13 @@ machine's cores waiting during the whole run, in core-seconds.
 ```sh
 ./stillframe bench workloads/peak.toml --rate 2000 --scale 0.1 --warmup 40 --seconds 20
 ```
+
+| Commit, three runs each | p50, ms | p99, ms | Updates' p99, ms | CPU a page, ms | Peak memory, GiB | Wait |
+|---|---|---|---|---|---|---|
+| `f2387b8` | 30, 6.6, 15 | 143, 73, 87 | 174, 86, 111 | 10.0, 10.3, 10.6 | 29, 20, 20 | 415, 3, 41 |
+| `28482a1` | 4.5, 3.1, 3.0 | 32, 19, 20 | 40, 29, 29 | 9.1, 8.5, 8.4 | 35, 35, 35 | 56, 4, 5 |
+
+None had a wrong answer. The host again took more from the baseline. Before that, on another machine:
 
 | Run | Commit | p50, ms | p99, ms | Worst second's p99, ms | Updates' p99, ms | CPU a page, µs | Peak memory, GB | Wrong | Wait |
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|

@@ -211,3 +211,18 @@ the host kept the cores waiting from that start to its end, in core-seconds. No 
   did better was not examined. It ran later, on warmer nodes.
 - **Merged MongoDB's p99 was worse than before**, twice near 90 ms. The cause was not found. Each of these runs was the first
   after its warm-up, which was half as long as Stillframe's, and the generator sent up to 0.5% of its requests late.
+
+## The fourth comparison
+
+On `d9ece19`, with [results reused](result-reuse.md). [docs/peers.md](../docs/peers.md) has its runs, but for 1x5 at 21,000, which failed each
+time. We had never tried a single group, though that is MongoDB's best layout too. Fetching, and coming back to a page after each
+round, turn out to be about two fifths of its cost on five groups.
+
+`28482a1` then took turns with `3b77cdd`, which has neither the [limits on inlining](warm-up.md) nor huge pages. The host kept the
+cores waiting for 52 to 577 core-seconds in each run, against 2 to 13 in Stillframe's runs above, and two runs were void, so **these say
+nothing of either commit**. Each cell has three runs, and ∞ means that over 1% failed.
+
+| Commit | Wait | New 5x3 at 29,000: p99, ms | 1x3 at 10,000 | 1x3 at 12,000 |
+|---|---|---|---|---|
+| `3b77cdd` | 491, 206, 52 | ∞, 283, 25 | ∞, 12, 30 | ∞, ∞, ∞ |
+| `28482a1` | 295, 261, 577 | 262, 92, ∞ | ∞, ∞, ∞ | 11, ∞, 97 |

@@ -136,6 +136,13 @@ Two further sets of 100,000 seeds each found one lapse of P8, and no wrong answe
 | 8034080 at `381686e` | A leader that could not hear took 857 ms to replace. Its heir needed a follower that lacked state, which asked the deaf node first and waited 200 ms | `f1a512e`: a leader that was just replaced is asked last. The outage is 0.96 s, of the second allowed |
 | 9163252 at `9d7997f` | A group's clocks gained 298 ms at once, which set off an election. Every replica was out of touch during it, and refused reads | `ab687d2`: a read waits while a term is new. Pre-vote keeps a cut-off minority from beginning one, so it still refuses at once |
 
+The set from 9,700,001, at `28482a1`, found four more lapses of P8, and no wrong answer.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 9717865, 9757691 | A fetch that was refused as too old left its group marked as in trouble. 1.5 s later another read gave up at its first retry | `78c28b8` |
+| 9720387, 9778601 | A keyless update's receipt expires by the cluster clock. That jumped by minutes while the update's leader failed, so the next leader could not tell whether it had run | **Open.** Receipts would have to outlive a jump, which changes what a block does to the state, and so needs a new log item |
+
 ## Wrong guesses
 
 - **That a new leader must either listen for a whole hold or trust the clocks at every failover.** Only a group that was
