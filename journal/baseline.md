@@ -1,7 +1,7 @@
 # The baseline, and main against it
 
 `f2387b8` is the first commit on which the main job ran. It was meant to serve 2,000 pages a second on 12 groups of 7
-processes, with a p99 under 300 ms and no wrong answer. **It did. `28482a1` has under a quarter of its p99**, for a sixth less
+processes, with a p99 under 300 ms and no wrong answer. **It did. `28482a1` has about a quarter of its p99**, for a sixth less
 CPU and 1.8 times the memory, and met the goal of 30 ms on that layout in two runs of three.
 
 In each comparison the two commits took turns on a virtual machine with 32 AMD EPYC cores, 126 GiB and JDK 25.0.3, which

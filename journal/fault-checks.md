@@ -142,7 +142,15 @@ unmapping out of the way. It was not built, since every monitor would count each
 
 The price is a copy of each page, about 3 s of CPU a gigabyte on these machines, and it saved no CPU that we could measure. In two
 runs just after nine heaps had been collapsed at once from outside, the p99 was 170 and 86 ms, against 16 and 23 before. We did not
-find out why, and have not seen it since a node does this itself, with rests.
+find out why. A node that does it itself, with rests, still seems to pay a little while its memory grows. New clusters with and without it
+ran side by side, once each, for 30 s after 30 s of warm-up:
+
+| | CPU a page, µs | p99, ms | `peak.toml` |
+|---|---|---|---|
+| 1x3 at 8,000: without, with | 244, 250 | 7.9, 15.8 | Passed; **failed**, with a p99 of 67 ms in one second |
+| 3x3 at 10,000: without, with | 525, 517 | 18.3, 19.1 | Both passed |
+
+It was kept because 300 ms through faults is the line, and 30 ms the goal. A run of both files on 84 machines should decide.
 
 At 8,000 pages a second on one machine, where heaps are only 343 MB, the kills cost 99 requests at `6bc580d`, which failed with 98.86%
 good in that second. With the heap alone collapsed they cost 97, and 99.09% passed. [The promises](../docs/promises.md#measured) have the run with

@@ -216,7 +216,7 @@ the host kept the cores waiting from that start to its end, in core-seconds. No 
 
 On `d9ece19`, with [results reused](result-reuse.md). [docs/peers.md](../docs/peers.md) has its runs, but for 1x5 at 21,000, which failed each
 time. We had never tried a single group, though that is MongoDB's best layout too. Fetching, and coming back to a page after each
-round, turn out to be about two fifths of its cost on five groups.
+round, are the likely reason that five groups cost 1.6 times as much.
 
 `28482a1` then took turns with `3b77cdd`, which has neither the [limits on inlining](warm-up.md) nor huge pages. The host kept the
 cores waiting for 52 to 577 core-seconds in each run, against 2 to 13 in Stillframe's runs above, and two runs were void, so **these say
