@@ -61,16 +61,15 @@ final class Lineage {
         lineage.scans = in.varint();
         lineage.depth = (int) in.varint();
         lineage.groups = in.varint();
-        lineage.hops = readAll(in);
-        lineage.tables = readAll(in);
+        lineage.hops = in.ints();
+        lineage.tables = in.ints();
         return lineage;
     }
 
     void write(Encoder out) {
         out.i64(frame).varint(subReads).varint(steps).varint(bytes);
         out.varint(scans).varint(depth).varint(groups);
-        writeAll(hops, out);
-        writeAll(tables, out);
+        out.ints(hops).ints(tables);
     }
 
     long frame() {
@@ -213,20 +212,5 @@ final class Lineage {
         int[] more = Arrays.copyOf(set, set.length + 1);
         more[set.length] = member;
         return more;
-    }
-
-    private static int[] readAll(Decoder in) {
-        int[] numbers = new int[in.count()];
-        for (int i = 0; i < numbers.length; i++) {
-            numbers[i] = (int) in.varint();
-        }
-        return numbers;
-    }
-
-    private static void writeAll(int[] numbers, Encoder out) {
-        out.varint(numbers.length);
-        for (int number : numbers) {
-            out.varint(number);
-        }
     }
 }

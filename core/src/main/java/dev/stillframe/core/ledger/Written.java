@@ -37,22 +37,13 @@ public record Written(int[] keys, int[] tables) {
     }
 
     public static Written read(Decoder in) {
-        int[] keys = new int[in.count()];
-        Arrays.setAll(keys, _ -> (int) in.varint());
+        int[] keys = in.ints();
         int[] tables = new int[in.count()];
         Arrays.setAll(tables, _ -> in.below(StateKeys.TABLE_SLOTS));
         return new Written(keys, tables);
     }
 
     public void write(Encoder out) {
-        write(keys, out);
-        write(tables, out);
-    }
-
-    private static void write(int[] numbers, Encoder out) {
-        out.varint(numbers.length);
-        for (int number : numbers) {
-            out.varint(Integer.toUnsignedLong(number));
-        }
+        out.ints(keys).ints(tables);
     }
 }

@@ -97,6 +97,14 @@ public final class Decoder {
         return items;
     }
 
+    public int[] ints() {
+        int[] numbers = new int[count()];
+        for (int i = 0; i < numbers.length; i++) {
+            numbers[i] = (int) varint();
+        }
+        return numbers;
+    }
+
     /** Steps over {@code length} bytes, and returns where they start in {@link #buffer}. */
     public int skip(int length) {
         if (length < 0 || length > end - position) {

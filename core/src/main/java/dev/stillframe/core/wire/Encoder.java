@@ -99,6 +99,15 @@ public final class Encoder {
         return this;
     }
 
+    /** The count, then each number as an unsigned varint. */
+    public Encoder ints(int[] numbers) {
+        varint(numbers.length);
+        for (int number : numbers) {
+            varint(Integer.toUnsignedLong(number));
+        }
+        return this;
+    }
+
     public int size() {
         return size;
     }
