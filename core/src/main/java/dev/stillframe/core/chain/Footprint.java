@@ -9,9 +9,6 @@ final class Footprint {
     private static final int HEAP_PERCENT = 20;
     private static final long LEAST_SHARE_BYTES = 16 << 20;
 
-    /** A chain up to this size may use a reserve of half the share, so that large ones cannot crowd it out. */
-    private static final long SMALL_BYTES = 256 << 10;
-
     private final long shareBytes;
     private final Memory memory;
     private long bytes;
@@ -24,9 +21,9 @@ final class Footprint {
     /** Takes more for a chain that holds {@code ownBytes} already, unless there is no room. */
     boolean grow(long ownBytes, long moreBytes) {
         long total = bytes + moreBytes;
-        boolean fits = ownBytes + moreBytes > SMALL_BYTES
-                ? total <= shareBytes && memory.hasRoom(moreBytes)
-                : total <= shareBytes + shareBytes / 2 && memory.hasRoomForSmall(moreBytes);
+        // A small chain may use a reserve of half the share, so that large ones cannot crowd it out.
+        long mostBytes = Memory.isSmall(ownBytes + moreBytes) ? shareBytes + shareBytes / 2 : shareBytes;
+        boolean fits = total <= mostBytes && memory.mayGrow(ownBytes, moreBytes);
         if (fits) {
             count(total);
         }

@@ -26,6 +26,8 @@ public final class Memory {
     private static final long LEAST_SMALL_BYTES = 3 << 20;
     private static final long LEAST_HTTP_BYTES = 19 << 20;
 
+    private static final long SMALL_CALL_BYTES = 256 << 10;
+
     /** What takes from the room. */
     public enum Holder {
         CHAINS,
@@ -85,6 +87,15 @@ public final class Memory {
 
     public boolean hasRoom(long moreBytes) {
         return heldBytes + moreBytes <= largeBytes();
+    }
+
+    public static boolean isSmall(long callBytes) {
+        return callBytes <= SMALL_CALL_BYTES;
+    }
+
+    /** Whether a call that holds {@code ownBytes} may take more, from the part of the room that suits its new size. */
+    public boolean mayGrow(long ownBytes, long moreBytes) {
+        return isSmall(ownBytes + moreBytes) ? hasRoomForSmall(moreBytes) : hasRoom(moreBytes);
     }
 
     /** A small call may also use a part that large ones cannot, and does not give way to a checkpoint or a backup. */

@@ -34,7 +34,6 @@ import java.util.function.Consumer;
 final class Prover {
     private static final int MOST_OPEN = 256;
     private static final int HEAP_PER_HELD_BYTE = 32;
-    private static final long SMALL_BYTES = 256 << 10;
     private static final long FIRST_PATIENCE_MICROS = 40_000;
     private static final long MOST_PATIENCE_MICROS = 320_000;
 
@@ -108,7 +107,9 @@ final class Prover {
         Evidence evidence = canvass.evidence();
         if (attested.tooLarge() || proving.bytes > Proof.MOST_BYTES) {
             end(attested.id(), tooLarge("hold more than " + Proof.MOST_BYTES + " bytes of rows"));
-        } else if (bytes > 0 && (heldBytes() > mostHeldBytes() + Proof.MOST_BYTES || !hasRoom(proving))) {
+        } else if (bytes > 0
+                && (heldBytes() > mostHeldBytes() + Proof.MOST_BYTES
+                        || !node.memory().mayGrow(proving.bytes, 0))) {
             end(attested.id(), overloaded());
         } else if (evidence != null) {
             proving.missing.remove(group);
@@ -161,12 +162,6 @@ final class Prover {
     /** A proof is copied several times on its way into an answer. */
     private long mostHeldBytes() {
         return Math.min(2L * Proof.MOST_BYTES, node.settings().heapBytes() / HEAP_PER_HELD_BYTE);
-    }
-
-    private boolean hasRoom(Proving proving) {
-        return proving.bytes > SMALL_BYTES
-                ? node.memory().hasRoom(0)
-                : node.memory().hasRoomForSmall(0);
     }
 
     private void recount() {
