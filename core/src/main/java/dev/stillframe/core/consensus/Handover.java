@@ -38,7 +38,7 @@ final class Handover {
     }
 
     /** Hands over to a replica, or for {@link Member#NOBODY} to the best, if there is one that can lead. */
-    void begin(int replica) {
+    private void begin(int replica) {
         if (!underWay && replica != member.self && (replica != Member.NOBODY || member.abstaining || best() != null)) {
             underWay = true;
             wanted = replica;

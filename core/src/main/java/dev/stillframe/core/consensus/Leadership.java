@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 final class Leadership implements Role {
     private static final byte[] EMPTY = {};
 
-    final Handover handover;
+    private final Handover handover;
     private final Member member;
     private final Entries entries;
     private final List<Progress> followers;

@@ -141,10 +141,6 @@ public final class Raft {
         return entries.payload(index);
     }
 
-    public LogPosition positionAt(long committedIndex) {
-        return new LogPosition(committedIndex, termAt(committedIndex));
-    }
-
     /**
      * Goes on from a durable checkpoint, keeping the log if it matches there. A checkpoint from before {@code
      * firstIndex() - 1} costs the replica its log, and so makes it blank.
@@ -171,15 +167,6 @@ public final class Raft {
     /** A durable checkpoint covers {@code index}: drops the entries up to it, but for a tail for slow followers. */
     public void compact(long index) {
         member.log.compact(Math.min(index, member.commitIndex), member.budget.tailBytes());
-    }
-
-    /** If it leads, tries to pass the lead to a replica, or for -1 to the best, and for a while declines to get it back. */
-    public void handOver(int replicaOrMinusOne) {
-        if (election.role() instanceof Leadership leadership) {
-            member.readClock();
-            member.becomeReluctant();
-            leadership.handover.begin(replicaOrMinusOne);
-        }
     }
 
     /**

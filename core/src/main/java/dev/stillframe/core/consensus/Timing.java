@@ -40,7 +40,7 @@ final class Timing {
     /** A write that takes longer marks the disk as slow. */
     static final long SLOW_WRITE_MICROS = 500_000;
 
-    /** How long a replica declines handovers after a slow write, a spell of overload, or being told to hand over. */
+    /** How long a replica declines handovers after a slow write or a spell of overload. */
     static final long RELUCTANCE_MICROS = 30_000_000;
 
     /** How long an operator's override waits for a majority. */

@@ -157,21 +157,26 @@ class ElectionTest {
         Group group = Group.running(5);
         group.work(100);
         group.machine(0).cutBlock();
-        group.machine(0).input(raft -> raft.handOver(3));
+        group.machine(0).input(Raft::decline);
+        group.machine(0).handOver();
         assertThat(group.raft(0).acceptsProposals()).isFalse();
         assertThat(group.millisToCommit()).isLessThan(30);
         group.work(10_000);
-        assertThat(group.leaderIndex()).as("and it is not handed straight back").isEqualTo(3);
+        assertThat(group.leaderIndex()).as("and it is not handed straight back").isPositive();
         assertThat(group.machines).allMatch(each -> each.truncations.isEmpty());
     }
 
     @Test
     void aHandoverToADeadReplicaIsAbandoned() {
         Group group = Group.running(3);
-        group.machine(2).kill();
-        group.machine(0).input(raft -> raft.handOver(2));
-        assertThat(group.millisToCommit()).isLessThan(400);
-        assertThat(group.leaderIndex()).isZero();
+        group.machine(0).handOver();
+        group.work(100);
+        assertThat(group.leaderIndex()).isEqualTo(1);
+        // The lead is about to go back to the preferred replica.
+        group.runUntil(() -> !group.raft(1).acceptsProposals());
+        group.machine(0).kill();
+        assertThat(group.millisToCommit()).isBetween(250L, 400L);
+        assertThat(group.leaderIndex()).isEqualTo(1);
     }
 
     @Test

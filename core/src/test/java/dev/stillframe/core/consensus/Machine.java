@@ -111,11 +111,17 @@ final class Machine implements Host, Worker, Raft.Events {
         }
     }
 
+    /** If it leads, it abstains just long enough to begin a handover. */
+    void handOver() {
+        input(each -> each.abstain(true));
+        input(each -> each.abstain(false));
+    }
+
     void takeCheckpoint() {
         input(each -> {
             if (each.commitIndex() > checkpoint.index()) {
                 group.referee.inspect(each);
-                checkpoint = each.positionAt(each.commitIndex());
+                checkpoint = new LogPosition(each.commitIndex(), each.termAt(each.commitIndex()));
                 each.compact(checkpoint.index());
             }
         });

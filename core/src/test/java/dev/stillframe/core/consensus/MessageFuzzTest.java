@@ -55,7 +55,7 @@ class MessageFuzzTest {
         group.isolate(2);
         group.work(20);
         group.heal();
-        group.machine(0).input(raft -> raft.handOver(1));
+        group.machine(0).handOver();
         group.work(100);
         return group;
     }

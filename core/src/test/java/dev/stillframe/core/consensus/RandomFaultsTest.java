@@ -104,7 +104,7 @@ class RandomFaultsTest {
                         victim.kill();
                         victim.disk.corrupt(random);
                     });
-                case 17 -> victim.input(raft -> raft.handOver(random.nextInt(-1, size)));
+                case 17 -> victim.handOver();
                 case 18 -> victim.input(raft -> raft.abstain(random.nextInt(3) == 0));
                 default -> victim.input(raft -> raft.linkDown(random.nextInt(size)));
             }

@@ -188,7 +188,7 @@ class ReturningReplicaTest {
     @Test
     void aCheckpointFromBeforeTheLogMakesTheReplicaJoinAgain() {
         Group group = Group.running(3, 1, Group.SMALL_HEAP);
-        LogPosition early = group.raft(1).positionAt(1);
+        LogPosition early = new LogPosition(1, group.raft(1).termAt(1));
         group.work(1_000);
         group.machine(1).takeCheckpoint();
         group.machine(1).input(raft -> raft.restore(early));
