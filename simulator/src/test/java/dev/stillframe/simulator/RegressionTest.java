@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each bug that a seed has found, as a story of its own, because a seed tells another once the code changes. */
 class RegressionTest {
@@ -425,7 +426,7 @@ class RegressionTest {
     }
 
     @Test
-    void theLeadIsNotHandedBackJustAfterAJumpOfTheClockHasExpiredTheReceipts() {
+    void aHeldReplySurvivesAJumpOfTheClockWhileTheLeadIsHandedBack() {
         for (int restMs = 0; restMs < 4_000; restMs += 200) {
             start(3, 3, Limits.DEFAULTS);
             LinkFault cut = cluster.isolate(node -> node >= 6);
@@ -448,6 +449,51 @@ class RegressionTest {
 
             answer(responses.getFirst());
         }
+    }
+
+    @ParameterizedTest(name = "committed by the old leader: {0}")
+    @ValueSource(booleans = {true, false})
+    void anUpdateWithoutAKeyRunsOnceWhenItsLeaderFailsAsTheClockLeaps(boolean committed) {
+        start(3, 3, Limits.DEFAULTS);
+        LinkFault cut = restartAnHourAhead(1);
+        // A cluster's first block is a leap too, and must be long past.
+        runFor(10 * SECOND);
+        Machine leader = cluster.awaitLeader(0);
+        int sender = 6;
+        if (!committed) {
+            leader.cutPower();
+        }
+        List<Response> responses = new ArrayList<>();
+        cluster.submit(sender, request("cell-0", new Argument.Append("a", "v")), responses::add);
+        runFor(30 * MILLISECOND);
+        assertThat(responses).as("the silent group keeps any reply held").isEmpty();
+
+        leader.cutPower();
+        cluster.network().remove(cut);
+        // The next leader commits blocks by the new clock before the update reaches it.
+        cluster.network().add(LinkFault.lag(Set.of(sender), nodesOf(0), 400 * MILLISECOND));
+        cluster.await("the response", () -> !responses.isEmpty());
+
+        assertThat(answer(responses.getFirst()).result().textValue()).isEqualTo("v");
+        assertThat(clockOf(cluster.awaitLeader(0).node())).isGreaterThan(clockOf(3) - SECOND);
+        assertThat(read(sender, "cell-0", "a")).isEqualTo("v");
+    }
+
+    @Test
+    void aLeapOfTheClockDoesNotExpireIdempotencyKeys() {
+        start(2, 1, Limits.DEFAULTS.with(Limit.IDEMPOTENCY_MS, 20_000));
+        LinkFault cut = restartAnHourAhead(1);
+        Argument append = new Argument.Append("a", "v");
+        Request keyed = Request.update("cell-0", append.method(), Json.write(append), "once");
+        answer(cluster.call(0, keyed));
+
+        cluster.network().remove(cut);
+        runFor(19 * SECOND);
+        assertThat(clockOf(0)).isGreaterThan(clockOf(1) - SECOND);
+        assertThat(answer(cluster.call(0, keyed)).result().textValue()).isEqualTo("v");
+
+        runFor(2 * SECOND);
+        assertThat(answer(cluster.call(0, keyed)).result().textValue()).isEqualTo("vv");
     }
 
     @Test
@@ -618,11 +664,11 @@ class RegressionTest {
     }
 
     /** Returns the cut that keeps the others from hearing its clock. */
-    private LinkFault restartAnHourAhead(int node) {
-        LinkFault cut = cluster.isolate(each -> each == node);
-        cluster.machine(node).cutPower();
-        cluster.machine(node).clocks().misset(3_600 * SECOND);
-        cluster.machine(node).start();
+    private LinkFault restartAnHourAhead(int group) {
+        LinkFault cut = cluster.isolate(nodesOf(group)::contains);
+        cluster.group(group).forEach(Machine::cutPower);
+        cluster.group(group).forEach(machine -> machine.clocks().misset(3_600 * SECOND));
+        cluster.group(group).forEach(Machine::start);
         cluster.awaitReady();
         return cut;
     }

@@ -51,6 +51,7 @@ public final class BlockRun {
     private final Draft draft;
     private final Encoder effects = new Encoder();
     private final Written.Builder written = new Written.Builder();
+    private @Nullable Leap oldestLeap;
     private long keyBytes;
     private long ids;
     private int updates;
@@ -70,6 +71,7 @@ public final class BlockRun {
         this.runningMicros = before.runningMicros() + Math.min(stamp - previous.stamp(), LONGEST_STEP_MICROS);
         this.draft =
                 previous.state().edit(previous.state().bytes() < settings.heapShareBytes(Limit.STATE_HEAP_PERCENT) / 2);
+        this.oldestLeap = Leap.oldest(draft);
         this.keyBytes = before.keyBytes();
         this.ids = before.ids();
     }
@@ -80,6 +82,19 @@ public final class BlockRun {
 
     public long stamp() {
         return stamp;
+    }
+
+    /** Whether the stamp is further from the last than running time follows, as after a jump of the clock or an outage. */
+    public boolean hasLeapt() {
+        return stamp - previous.stamp() > LONGEST_STEP_MICROS;
+    }
+
+    /**
+     * Attempts that expire later than this have their receipts, if they ran. It never falls from one block to the next,
+     * or a forgotten attempt could run again.
+     */
+    public long expiredUpTo() {
+        return oldestLeap == null ? stamp : oldestLeap.fromStamp();
     }
 
     public Catalog catalog() {
@@ -119,6 +134,10 @@ public final class BlockRun {
             case Item.Prune prune -> prune.channel().prune(draft, prune.upTo());
             case Item.Install install -> Jars.store(draft, install.release(), install.jar());
             case Item.Retire retire -> PastReleases.retireFor(draft, retire.next());
+            case Item.Grace grace -> {
+                new Leap(previous.stamp(), runningMicros + grace.micros()).store(draft);
+                oldestLeap = Leap.oldest(draft);
+            }
             case Item.Activate activate -> {
                 draft.put(
                         Deployment.key(),
@@ -160,7 +179,10 @@ public final class BlockRun {
 
     /** Ends the block, whose log entry is {@code payload}. */
     public Finished finish(byte[] payload) {
-        keyBytes -= Receipt.forget(draft, stamp, runningMicros - block.keyLifeMicros());
+        keyBytes -= Receipt.forget(draft, expiredUpTo(), runningMicros - block.keyLifeMicros());
+        if (oldestLeap != null && oldestLeap.untilRunningMicros() <= runningMicros) {
+            oldestLeap.forget(draft);
+        }
         long copiedBytes = draft.copiedBytes();
         Snapshot state = draft.commit();
         byte[] results = effects.toBytes();

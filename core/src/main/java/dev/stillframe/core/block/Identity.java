@@ -11,9 +11,12 @@ public sealed interface Identity {
     /**
      * What the first node calls one request, so that it can send it again to a new leader.
      *
-     * @param expires the stamp after which no block takes the request, and its receipt can go
+     * @param expires the stamp after which its receipt can go, unless the stamps have just leapt
      */
     record Attempt(long expires, long number) implements Identity {
+        /** How long after its sender's deadline an attempt expires. */
+        public static final long SLACK_MICROS = 3_000_000;
+
         public static Attempt read(Decoder in) {
             return new Attempt(in.i64(), in.i64());
         }

@@ -32,14 +32,21 @@ public sealed interface Item {
     /** Notes the version that the next item's release replaces. Logs of 0.1.0 have none, and must replay as they ran. */
     record Retire(Release next) implements Item {}
 
+    /**
+     * Says that the block's stamp has leapt, and for how much running time no attempt expires. It is the first item of its
+     * block. Logs of 0.1.0 have none, and must replay as they ran.
+     */
+    record Grace(long micros) implements Item {}
+
     static Item read(Decoder in) {
-        return switch (in.below(6)) {
+        return switch (in.below(7)) {
             case 0 -> new Call(in.string(), in.string(), in.bytes(), in.string(), Identity.read(in), Inputs.read(in));
             case 1 -> new Delivery(Message.read(in), Inputs.read(in));
             case 2 -> new Prune(Channel.read(in), in.varint());
             case 3 -> new Install(Release.read(in), in.bytes());
             case 4 -> new Activate(Release.read(in));
-            default -> new Retire(Release.read(in));
+            case 5 -> new Retire(Release.read(in));
+            default -> new Grace(in.varint());
         };
     }
 
@@ -60,6 +67,7 @@ public sealed interface Item {
             }
             case Activate activate -> activate.release().write(out.u8(4));
             case Retire retire -> retire.next().write(out.u8(5));
+            case Grace grace -> out.u8(6).varint(grace.micros());
         }
         if (item instanceof Update update) {
             update.inputs().write(out);

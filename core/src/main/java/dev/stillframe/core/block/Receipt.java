@@ -59,10 +59,10 @@ public record Receipt(
     }
 
     /** Forgets expired receipts, and returns by how much the idempotency keys shrank. */
-    static long forget(Draft state, long stamp, long keysBeforeMicros) {
+    static long forget(Draft state, long attemptsBefore, long keysBeforeMicros) {
         for (Entry row : state.scan(
                 FIRST_ATTEMPT,
-                StateKeys.Space.ATTEMPT_RECEIPTS.key().i64(stamp).toBytes(),
+                StateKeys.Space.ATTEMPT_RECEIPTS.key().i64(attemptsBefore).toBytes(),
                 MOST_FORGOTTEN,
                 1 << 20,
                 false)) {

@@ -27,7 +27,8 @@ public final class StateKeys {
         CHANNELS,
         OUTGOING,
         RECEIVED,
-        PAST_RELEASES;
+        PAST_RELEASES,
+        LEAPS;
 
         /** The start of a key in this space. */
         public Encoder key() {

@@ -83,7 +83,7 @@ final class CallJob implements Job {
             return true;
         }
         if (key == null
-                && ticket.attempt().expires() <= cut.stamp()
+                && ticket.attempt().expires() <= cut.run().expiredUpTo()
                 && leading.replies().mayHaveRun(ticket)) {
             throw new Refusal(Replies.expired());
         }

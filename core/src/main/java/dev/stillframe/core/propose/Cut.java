@@ -4,12 +4,14 @@ import dev.stillframe.core.block.Block;
 import dev.stillframe.core.block.BlockRun;
 import dev.stillframe.core.block.Effect;
 import dev.stillframe.core.block.Execution;
+import dev.stillframe.core.block.Identity;
 import dev.stillframe.core.block.Item;
 import dev.stillframe.core.block.ReadFrame;
 import dev.stillframe.core.block.Transaction;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.chain.Chain;
 import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.wire.Encoder;
@@ -55,6 +57,9 @@ final class Cut {
         long wallMicros = node.host().wallMicros() - (node.clock().now() - stamp);
         this.block = new Block(stamp, wallMicros, node.limits().micros(Limit.IDEMPOTENCY_MS), List.of());
         this.run = new BlockRun(node.settings(), leading.ledger().tip(), leading.term(), block, catalog);
+        if (run.hasLeapt()) {
+            add(new Item.Grace(longestAttemptMicros(node.limits())));
+        }
     }
 
     BlockRun run() {
@@ -128,6 +133,11 @@ final class Cut {
             leading.courier().drainPrunable(stamp(), (channel, upTo) -> add(new Item.Prune(channel, upTo)));
         }
         return block.payloadWith(count, items);
+    }
+
+    private static long longestAttemptMicros(Limits limits) {
+        return Math.max(limits.micros(Limit.UPDATE_DEADLINE_MS), limits.micros(Limit.MAX_DEADLINE_MS))
+                + Identity.Attempt.SLACK_MICROS;
     }
 
     private void record(Item item) {

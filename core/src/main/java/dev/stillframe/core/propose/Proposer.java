@@ -247,6 +247,7 @@ public final class Proposer {
             throw new IllegalStateException(
                     "block " + cut.run().height() + " was run on a state that is not the log's");
         }
+        leading.replies().expire(cut.run().expiredUpTo());
         proposed.accept(cut.run().finish(payload));
     }
 

@@ -142,7 +142,11 @@ public final class Replies {
                     .add(Counter.HELD_MICROS, hold.heldMicros(held.element().stamp()));
             release(held.remove());
         }
-        while (!taken.isEmpty() && mayForget(taken.firstEntry())) {
+    }
+
+    /** Forgets commands as a block forgets their receipts. */
+    void expire(long upTo) {
+        while (!taken.isEmpty() && mayForget(taken.firstEntry(), upTo)) {
             forgottenUpTo =
                     Math.max(forgottenUpTo, taken.pollFirstEntry().getKey().expires());
         }
@@ -170,9 +174,9 @@ public final class Replies {
         return known == null ? attempt.expires() <= forgottenUpTo : known.proposed;
     }
 
-    /** A jump of the cluster clock expires every attempt at once, also those whose senders are still waiting. */
-    private boolean mayForget(Map.Entry<Identity.Attempt, Taken> command) {
-        return command.getKey().expires() <= node.clock().now() && command.getValue().deadlineAt <= node.now();
+    /** A sender whose clock is far behind is still waiting for an attempt that had expired when it came. */
+    private boolean mayForget(Map.Entry<Identity.Attempt, Taken> command, long upTo) {
+        return command.getKey().expires() <= upTo && command.getValue().deadlineAt <= node.now();
     }
 
     private Taken takenFor(Ticket ticket) {

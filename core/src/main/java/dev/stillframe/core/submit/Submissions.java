@@ -31,7 +31,6 @@ public final class Submissions {
 
     private static final long RESEND_MICROS = 100_000;
     private static final long PROBE_MICROS = 25_000;
-    private static final long RECEIPT_SLACK_MICROS = 3_000_000;
     private static final long SHUN_MICROS = 200_000;
 
     private static final class Submission {
@@ -149,7 +148,7 @@ public final class Submissions {
 
     private void pursue(long number, Submission submission) {
         if (submission.attempt == null) {
-            long expires = node.clock().now() + submission.deadlineAt - node.now() + RECEIPT_SLACK_MICROS;
+            long expires = node.clock().now() + submission.deadlineAt - node.now() + Identity.Attempt.SLACK_MICROS;
             submission.attempt = new Identity.Attempt(expires, number);
         }
         long term = leaders.term(submission.group);

@@ -1,0 +1,93 @@
+package dev.stillframe.core.block;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.call.Code;
+import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.catalog.Catalog;
+import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.Settings;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.ledger.AppliedBlock;
+import dev.stillframe.core.ledger.Header;
+import dev.stillframe.core.state.Snapshot;
+import dev.stillframe.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class LeapTest {
+    private static final long SECOND = 1_000_000;
+    private static final long HOUR = 3_600 * SECOND;
+    private static final Item GRACE = new Item.Grace(8 * SECOND);
+    private static final Settings SETTINGS =
+            new Settings(new Topology(1, 1), 0, Limits.DEFAULTS, new byte[1], new byte[1], 1 << 20);
+
+    private AppliedBlock tip = AppliedBlock.base(Header.origin(Snapshot.EMPTY), Snapshot.EMPTY);
+
+    @Test
+    void aReceiptOutlivesALeapByTheGraceAndThenNothingIsLeft() {
+        Identity.Attempt attempt = attempt(4 * SECOND);
+        commit(1, call(attempt));
+
+        commit(HOUR, GRACE);
+        for (int quarters = 0; quarters < 4 * 8; quarters++) {
+            commit(SECOND / 4);
+            assertThat(hasReceipt(attempt)).isTrue();
+        }
+
+        commit(1);
+        assertThat(tip.state().rootHash()).isEqualTo(Snapshot.EMPTY.rootHash());
+    }
+
+    @Test
+    void aLeapInAnOlderLogStillForgetsAtOnce() {
+        commit(1, call(attempt(4 * SECOND)));
+
+        commit(HOUR);
+
+        assertThat(tip.state().rootHash()).isEqualTo(Snapshot.EMPTY.rootHash());
+    }
+
+    @Test
+    void endlessLeapsKeepFewReceiptsAndEachForgottenOneCountsAsExpired() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Identity.Attempt> attempts = new ArrayList<>();
+        for (int block = 0; block < 500; block++) {
+            Identity.Attempt attempt = attempt(random.nextLong(-SECOND, 8 * SECOND));
+            attempts.add(attempt);
+            long expiredUpTo = random.nextInt(4) == 0
+                    ? commit(HOUR, new Item.Grace(random.nextLong(8 * SECOND)), call(attempt))
+                    : commit(SECOND / 4, call(attempt));
+
+            assertThat(attempts).allMatch(each -> hasReceipt(each) || each.expires() <= expiredUpTo);
+            assertThat(attempts).filteredOn(this::hasReceipt).hasSizeLessThanOrEqualTo(4 * 16);
+        }
+    }
+
+    private Identity.Attempt attempt(long lifeMicros) {
+        return new Identity.Attempt(Math.max(0, tip.stamp() + lifeMicros), tip.height());
+    }
+
+    private static Item call(Identity.Attempt attempt) {
+        Inputs thrown = new Inputs(0, null, List.of(), new Failure(Code.SERVICE_ERROR, "sold out"));
+        return new Item.Call("shop", "buy", new byte[0], "", attempt, thrown);
+    }
+
+    private boolean hasReceipt(Identity.Attempt attempt) {
+        return Receipt.find(tip.state(), "shop", attempt) != null;
+    }
+
+    /** Applies a block as a follower does, and returns up to when it takes attempts for expired. */
+    private long commit(long microsLater, Item... items) {
+        Encoder encoded = new Encoder();
+        List.of(items).forEach(item -> Item.write(item, encoded));
+        byte[] payload = new Block(tip.stamp() + microsLater, 0, HOUR, List.of()).payloadWith(items.length, encoded);
+        Block block = Block.parse(payload);
+        BlockRun run = new BlockRun(SETTINGS, tip, 1, block, Catalog.EMPTY);
+        block.items().forEach(run::apply);
+        tip = run.finish(payload).applied();
+        return run.expiredUpTo();
+    }
+}
