@@ -143,10 +143,6 @@ final class Member implements Raft.Events {
             // One that has just started is cold, and would stall every group if the lead came back to it under load.
             raft.decline();
         }
-        if (node.clock().takeLeap()) {
-            // That expires the receipts of keyless updates, so only the present leader can still reply to them.
-            raft.decline();
-        }
         if (abstaining != (draining || applier.isRebuilding() || node.router().isOutrun())) {
             abstaining = !abstaining;
             raft.abstain(abstaining);

@@ -3,11 +3,9 @@ package dev.stillframe.core.time;
 /** The monotonic clock, pulled forward by every cluster clock and stamp that this node hears. */
 public final class ClusterClock {
     private static final long UNSET = Long.MIN_VALUE;
-    private static final long LEAP_MICROS = 1_000_000;
 
     private final Timers timers;
     private long offset = UNSET;
-    private boolean leapt;
 
     public ClusterClock(Timers timers) {
         this.timers = timers;
@@ -26,7 +24,6 @@ public final class ClusterClock {
     /** Takes another clock's reading, where 0 stands for none. */
     public void hear(long reading) {
         if (reading > 0) {
-            leapt |= isSet() && reading - now() > LEAP_MICROS;
             offset = Math.max(offset, reading - timers.now());
         }
     }
@@ -36,13 +33,6 @@ public final class ClusterClock {
         if (isSet()) {
             hear(frame);
         }
-    }
-
-    /** Whether it has been pulled forward by more than a second at once since this was last asked. */
-    public boolean takeLeap() {
-        boolean answer = leapt;
-        leapt = false;
-        return answer;
     }
 
     /** The distance from the monotonic clock, which only grows. */
