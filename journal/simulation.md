@@ -141,7 +141,39 @@ The set from 9,700,001, at `28482a1`, found four more lapses of P8, and no wrong
 | Seeds | Cause | Fix |
 |---|---|---|
 | 9717865, 9757691 | A fetch that was refused as too old left its group marked as in trouble. 1.5 s later another read gave up at its first retry | `78c28b8` |
-| 9720387, 9778601 | A keyless update's receipt expires by the cluster clock. That jumped by minutes while the update's leader failed, so the next leader could not tell whether it had run | **Open.** Receipts would have to outlive a jump, which changes what a block does to the state, and so needs a new log item |
+| 9720387, 9778601 | A keyless update's receipt expires by the cluster clock. That jumped by minutes while the update's leader failed, so the next leader could not tell whether it had run | [Receipts outlive a leap](#receipts-and-a-leap-of-the-clock) |
+
+## Receipts and a leap of the clock
+
+A keyless update is named by the stamp at which it expires, and each block forgot the receipts that its own stamp had
+passed. That is what makes it safe to forget: a copy in doubt that comes later is visibly too old, and is not run. But a
+leap of two minutes made every attempt under way too old at once, whether it had run or not.
+
+| Option | Verdict |
+|---|---|
+| Run an expired copy that has no receipt | Not built. It may run twice |
+| Keep the lead where it is after a leap | Was built (`2f221bb`), and is now removed. It cannot keep a leader from failing |
+| Expire by the group's running time, as keys do | Not built. The sender does not know another group's running time, so it cannot name the attempt by it |
+| Keep each receipt for a running time after its commit | Not built. It needs a second row for every update. And one that never ran has no receipt, so it would still look expired |
+| A second clock in the block's header | Not built. It needs a new format of headers, and so of checkpoints and proofs |
+| Suspend expiry after a leap | Built |
+
+A block that is stamped over 500 ms after the last opens with `Item.Grace`. That stores a row with the stamp before the leap,
+and for 8 s of running time (the longest deadline and the slack) attempts expire by that stamp and not the block's. One
+number, `BlockRun.expiredUpTo`, decides what a block forgets, what a leader forgets, and which copy is too old. It never
+falls, so nothing runs twice. Each leap has its own row: with one row whose time each leap renewed, a run of leaps would keep
+receipts for ever. A log without the item has no such row, and replays as it ran.
+
+What is left: a sender that has not heard the new clock 8 s after the leap, and so has been cut off from the group for
+that long, names attempts that have already expired. They run once, but a change of leader just then still ends in
+`outcome_unknown`.
+
+Wrong guesses:
+
+- **That a leap also cuts short the ten minutes of an idempotency key.** Keys age by running time, to which one block adds at
+  most 500 ms. So a leap costs a key half a second at most, and nothing was changed. `RegressionTest` now holds that.
+- **That a leap and a failover are enough to lose a committed update's receipt.** The first version of that story passed
+  without the fix. A block forgets at its end, so a copy that reaches the new leader's first block still finds the receipt.
 
 ## Wrong guesses
 
