@@ -22,7 +22,7 @@ Still in the way, and only documented:
 - An id from `cx.newId()` does not hash to the shard that made it. Folders are keyed by path for that reason, and so
   cannot be moved or renamed.
 - A missing field of a request is null, so each record's constructor checks its own.
-- A version that adds a service, or a method that other services use, cannot be rolled back in one step.
+- A version that adds a handler or a callback to an existing service, and uses it, cannot be rolled back in one step.
 
 What did not get in the way: the promise that a revoked user never sees a later edit took no code. The application walks
 the permissions and reads the document, with no versions, tokens or cache invalidation.
@@ -30,6 +30,20 @@ the permissions and reads the document, with no versions, tokens or cache invali
 To see whether its test could fail, revocation was made late on purpose. Done by one message to the same service, it went
 unnoticed, presumably because the message is handled before any edit can commit. Passed on through ten more messages, it
 failed 5 of the example's 19 tests.
+
+## Rolling back
+
+At first a version that added a service could not be rolled back, and the rows of a table that a rollback removed stayed in
+memory unseen. Now each group keeps one row that lists what was removed. The leader works out its new value and logs it, so
+replay needs no second release, and logs without removals are as they were.
+
+| Option | Why not |
+|---|---|
+| Delete the rows in the rollback | A rollback is often followed by a fixed version, which wants them |
+| Delete them after some time | A silent loss, only later |
+| Fail the messages to a removed service | They would be lost to the fixed version. They have channels of their own, so holding them blocks nothing |
+| Hold messages for a removed handler of a service that stays | They share a channel with other messages, which would wait behind them |
+| Free a dropped service's name | Both ends of each channel count its messages, in groups that change one by one. Back in another group, the service would skip messages or wait for ever |
 
 ## The test kit
 

@@ -26,6 +26,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             InitCommand.class,
             NodeCommand.class,
             DeployCommand.class,
+            DropCommand.class,
             CallCommand.class,
             StatusCommand.class,
             LogCommand.class,

@@ -124,6 +124,12 @@ public final class AdminClient implements AutoCloseable {
         return JSON.readTree(succeed(node, request, DEPLOY_TIMEOUT));
     }
 
+    /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */
+    public void drop(String name) {
+        int node = anyReady(config.members()).node();
+        succeed(node, request(node, "/v1/admin/drop").POST(BodyPublishers.ofString(name)), DEPLOY_TIMEOUT);
+    }
+
     public void forceElection(int node) {
         succeed(node, request(node, "/v1/admin/force-election").POST(BodyPublishers.noBody()), TIMEOUT);
     }

@@ -182,6 +182,11 @@ public final class SimulatedCluster {
         return awaitResponse(done -> submitDeployment(node, jar, spread, done));
     }
 
+    /** Begins to drop a removed table or service, without waiting. */
+    public void submitDrop(int node, String name, Consumer<Response> done) {
+        connect(node, (replica, reply) -> replica.drop(name, reply), done);
+    }
+
     /** Runs until every running node can serve calls by itself. */
     public void awaitReady() {
         await(

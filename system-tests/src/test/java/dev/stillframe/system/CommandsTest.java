@@ -9,7 +9,9 @@ import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.Installation;
+import dev.stillframe.core.app.TestJars;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -61,6 +63,33 @@ class CommandsTest {
                         .output())
                 .contains("\"a\":\"1\"");
         killLeavingNoOrphans(dev);
+    }
+
+    @Test
+    void whatARollbackLeavesIsShownAndCanBeDropped(@TempDir Path jars) throws IOException {
+        String source = """
+                @Application(name = "shop", services = {Front.class %s}) class Shop {}
+                @Service(name = "front") class Front {}
+                @Service(name = "notes") class Notes {
+                    static final Table<String, String> TEXTS = Table.of("texts", String.class, String.class);
+                    @Exposed public static void put(Update cx) { cx.put(TEXTS, "a", "1"); }
+                }
+                """;
+        Path first = Files.write(jars.resolve("1.jar"), TestJars.compile(source.formatted("")));
+        Path second = Files.write(jars.resolve("2.jar"), TestJars.compile(source.formatted(", Notes.class")));
+        try (var cluster = TestCluster.start(TestCluster.plan(2, 1), dir)) {
+            cluster.admin().deploy(first, 1);
+            cluster.admin().deploy(second, 1);
+            cluster.succeed(0, "update/notes/put", "{}");
+            assertThat(Cli.run("drop", "notes", "--cluster", dir).complaint())
+                    .contains("no removed table or service named notes");
+
+            cluster.admin().deploy(first, 1);
+
+            assertThat(Cli.run("status", "--cluster", dir).output()).contains("`stillframe drop notes.texts`");
+            Cli.run("drop", "notes.texts", "--cluster", dir).output();
+            assertThat(Cli.run("status", "--cluster", dir).output()).doesNotContain("notes");
+        }
     }
 
     @Test

@@ -59,9 +59,9 @@ public final class Program {
         return tables.get(table);
     }
 
-    /** Why this version cannot replace a deployed one. Empty if it can. */
-    public List<String> incompatibilities(Program deployed) {
-        return Upgrade.obstacles(deployed, this);
+    /** Why this version cannot replace a deployed one. Empty if it can. A rollback may remove more. */
+    public List<String> incompatibilities(Program deployed, boolean rollback) {
+        return Upgrade.obstacles(deployed, this, rollback);
     }
 
     /**

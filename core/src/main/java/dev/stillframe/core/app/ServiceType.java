@@ -82,7 +82,7 @@ public final class ServiceType {
     }
 
     /** Its tables that another version of it lacks. */
-    public List<TableType> tablesMissingFrom(ServiceType other) {
+    List<TableType> tablesMissingFrom(ServiceType other) {
         return tables.stream()
                 .filter(table -> other.counterpartOf(table) == null)
                 .toList();

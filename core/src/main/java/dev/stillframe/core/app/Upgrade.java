@@ -9,20 +9,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether one version may replace another. Groups change version one by one, so for a while each version calls
  * the other and receives its messages.
+ *
+ * <p>A rollback may also remove a service, whose rows and messages wait for its return, and a read that others call,
+ * which is unavailable to them for a moment, as it was when it was added. It may not remove a handler or a callback of
+ * a service that stays: a message for that would hold up those behind it.
  */
 final class Upgrade {
     private final List<String> obstacles = new ArrayList<>();
+    private final boolean rollback;
 
-    private Upgrade() {}
+    private Upgrade(boolean rollback) {
+        this.rollback = rollback;
+    }
 
-    static List<String> obstacles(Program deployed, Program next) {
-        var upgrade = new Upgrade();
+    static List<String> obstacles(Program deployed, Program next, boolean rollback) {
+        var upgrade = new Upgrade(rollback);
         List<String> order = next.services().stream().map(ServiceType::name).toList();
         for (int place = 0; place < deployed.services().size(); place++) {
             ServiceType old = deployed.services().get(place);
             int newPlace = order.indexOf(old.name());
             if (newPlace < 0) {
-                upgrade.refuse(old, "was removed; keep it, with no methods if need be");
+                if (!rollback) {
+                    upgrade.refuse(
+                            old,
+                            "was removed, which only a rollback to a jar that has run may do; keep it, with no methods if need be");
+                }
                 continue;
             }
             if (newPlace != place) {
@@ -56,7 +67,7 @@ final class Upgrade {
             ServiceMethod successor = next.method(method.name());
             if (successor != null) {
                 compare(method, successor);
-            } else if (method.isLinked()) {
+            } else if (method.isLinked() && !(rollback && method.kind() == ServiceMethod.Kind.READ)) {
                 refuse(method, "was removed, but the deployed version uses it; first deploy one that does not");
             }
         }

@@ -13,11 +13,13 @@ import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Header;
+import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.ledger.Tally;
 import dev.stillframe.core.ledger.Written;
 import dev.stillframe.core.message.Letter;
 import dev.stillframe.core.message.Message;
 import dev.stillframe.core.state.Draft;
+import dev.stillframe.core.state.Entry;
 import dev.stillframe.core.state.Rows;
 import dev.stillframe.core.state.Snapshot;
 import dev.stillframe.core.wire.Encoder;
@@ -137,6 +139,13 @@ public final class BlockRun {
             case Item.Grace grace -> {
                 new Leap(previous.stamp(), runningMicros + grace.micros()).store(draft);
                 oldestLeap = Leap.oldest(draft);
+            }
+            case Item.Leave leave -> leave.leftovers().store(draft);
+            case Item.Purge purge -> {
+                for (Entry row : StateKeys.ofTable(draft, purge.prefix(), purge.rows())) {
+                    draft.delete(row.key());
+                    written.add(row.key());
+                }
             }
             case Item.Activate activate -> {
                 draft.put(

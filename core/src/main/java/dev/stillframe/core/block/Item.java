@@ -1,5 +1,6 @@
 package dev.stillframe.core.block;
 
+import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Message;
@@ -38,15 +39,23 @@ public sealed interface Item {
      */
     record Grace(long micros) implements Item {}
 
+    /** Replaces the group's record of removed tables and services. */
+    record Leave(Leftovers leftovers) implements Item {}
+
+    /** Deletes the first rows of a dropped table. */
+    record Purge(long prefix, int rows) implements Item {}
+
     static Item read(Decoder in) {
-        return switch (in.below(7)) {
+        return switch (in.below(9)) {
             case 0 -> new Call(in.string(), in.string(), in.bytes(), in.string(), Identity.read(in), Inputs.read(in));
             case 1 -> new Delivery(Message.read(in), Inputs.read(in));
             case 2 -> new Prune(Channel.read(in), in.varint());
             case 3 -> new Install(Release.read(in), in.bytes());
             case 4 -> new Activate(Release.read(in));
             case 5 -> new Retire(Release.read(in));
-            default -> new Grace(in.varint());
+            case 6 -> new Grace(in.varint());
+            case 7 -> new Leave(Leftovers.read(in));
+            default -> new Purge(in.i64(), in.below(Integer.MAX_VALUE));
         };
     }
 
@@ -68,6 +77,8 @@ public sealed interface Item {
             case Activate activate -> activate.release().write(out.u8(4));
             case Retire retire -> retire.next().write(out.u8(5));
             case Grace grace -> out.u8(6).varint(grace.micros());
+            case Leave leave -> leave.leftovers().write(out.u8(7));
+            case Purge purge -> out.u8(8).i64(purge.prefix()).varint(purge.rows());
         }
         if (item instanceof Update update) {
             update.inputs().write(out);

@@ -1,20 +1,12 @@
 package dev.stillframe.core.catalog;
 
-import dev.stillframe.core.app.ServiceType;
-import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Refusal;
-import dev.stillframe.core.ledger.StateKeys;
-import dev.stillframe.core.state.Rows;
-import dev.stillframe.core.wire.Encoder;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Deployment} whose code is loaded. */
@@ -68,52 +60,11 @@ public final class Catalog {
         return found == null ? shard : found.service().name();
     }
 
-    /** Why a release cannot join these, in the place of its own application's. Empty if it can. */
-    public List<String> obstaclesTo(Placement release) {
-        List<String> obstacles = new ArrayList<>();
-        for (Placement deployed : placements) {
-            String application = deployed.release().application();
-            if (application.equals(release.release().application())) {
-                obstacles.addAll(release.program().incompatibilities(deployed.program()));
-            } else {
-                Set<String> taken = deployed.names().collect(Collectors.toSet());
-                release.names()
-                        .filter(taken::contains)
-                        .forEach(name ->
-                                obstacles.add("application " + application + " already has a service named " + name));
-            }
-        }
-        return obstacles;
-    }
-
-    /**
-     * Names each table with rows in this state that a release would remove, after which no code could delete them. A
-     * rollback may do that, since it cannot wait, and the version that it replaces finds the rows again. The release
-     * must have no {@link #obstaclesTo obstacles}.
-     */
-    public List<String> rowsStrandedBy(Placement release, Rows state) {
-        List<String> stranded = new ArrayList<>();
-        if (PastReleases.mayInclude(state, release.release())) {
-            return stranded;
-        }
-        for (ServiceType next : release.program().services()) {
-            List<Shard> deployed = services.get(next.name());
-            if (deployed == null) {
-                continue;
-            }
-            for (TableType table : deployed.getFirst().service().tablesMissingFrom(next)) {
-                deployed.stream()
-                        .filter(shard -> hasRows(shard, table, state))
-                        .findFirst()
-                        .ifPresent(shard -> stranded.add(table + ": was removed, but has rows in " + shard.name()
-                                + " that would take memory for ever; delete them first, or keep the table's field"));
-            }
-        }
-        return stranded;
-    }
-
-    private static boolean hasRows(Shard shard, TableType table, Rows state) {
-        byte[] prefix = new Encoder(Long.BYTES).i64(shard.prefixOf(table)).toBytes();
-        return !StateKeys.under(state, prefix, 1).isEmpty();
+    /** The release that an application runs, if it is deployed. */
+    public @Nullable Placement placementOf(String application) {
+        return placements.stream()
+                .filter(placement -> placement.release().application().equals(application))
+                .findAny()
+                .orElse(null);
     }
 }

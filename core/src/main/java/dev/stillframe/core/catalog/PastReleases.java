@@ -31,9 +31,14 @@ public final class PastReleases {
     }
 
     /** An application that Stillframe 0.1.0 deployed has no list, so any version may have run before. */
-    static boolean mayInclude(Rows state, Release release) {
+    public static boolean areKnown(Rows state, Release release) {
+        return state.get(keyOf(release)) != null;
+    }
+
+    /** Whether deploying this release is known to be a rollback. */
+    public static boolean includes(Rows state, Release release) {
         byte[] row = state.get(keyOf(release));
-        return row == null || new Decoder(row).list(Decoder::string).contains(release.version());
+        return row != null && new Decoder(row).list(Decoder::string).contains(release.version());
     }
 
     private static byte[] keyOf(Release release) {

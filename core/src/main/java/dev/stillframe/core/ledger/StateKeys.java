@@ -28,7 +28,8 @@ public final class StateKeys {
         OUTGOING,
         RECEIVED,
         PAST_RELEASES,
-        LEAPS;
+        LEAPS,
+        LEFTOVERS;
 
         /** The start of a key in this space. */
         public Encoder key() {
@@ -66,6 +67,12 @@ public final class StateKeys {
     /** The first rows whose keys start with a prefix. */
     public static List<Entry> under(Rows rows, byte[] prefix, int limit) {
         return rows.scan(prefix, after(prefix), limit, Long.MAX_VALUE, false);
+    }
+
+    /** The first rows of the table with a prefix, and about a mebibyte of them at most. The log relies on that bound. */
+    public static List<Entry> ofTable(Rows rows, long prefix, int limit) {
+        byte[] from = new Encoder(Long.BYTES).i64(prefix).toBytes();
+        return rows.scan(from, after(from), limit, 1 << 20, false);
     }
 
     /** Names a key in streams of changes. A collision costs a fetch, never a wrong answer. */

@@ -74,6 +74,14 @@ public record Channel(String from, String to) {
                 : state.scan(outgoingKey(after + 1), outgoingKey(upTo + 1), Integer.MAX_VALUE, maxBytes, false);
     }
 
+    /** The letters of all its kept messages. */
+    public List<Letter> waiting(Rows state) {
+        Backlog backlog = backlog(state);
+        return outgoing(state, backlog.pruned(), backlog.sent(), Long.MAX_VALUE).stream()
+                .map(row -> Message.read(new Decoder(row.value())).letter())
+                .toList();
+    }
+
     /** Forgets the messages that the receiver has. */
     public void prune(Draft state, long upTo) {
         Backlog before = backlog(state);

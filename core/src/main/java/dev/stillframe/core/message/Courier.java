@@ -1,5 +1,6 @@
 package dev.stillframe.core.message;
 
+import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
-/** A leader's sending of its group's messages, for one term. It sends each again until the receiver has it. */
+/** A leader's sending of its group's messages, for one term. It sends each again until the receiver has it, and keeps those for a removed service until that is back or dropped. */
 public final class Courier {
     private static final int WINDOW_MESSAGES = 1024;
     private static final int SEND_BYTES = 1 << 20;
@@ -101,6 +102,10 @@ public final class Courier {
         progress.group = backlog.group();
         progress.delivered = Math.max(progress.delivered, backlog.pruned());
         progress.sent = Math.max(progress.sent, progress.delivered);
+        Leftovers.Service removed = Leftovers.of(state).serviceOf(channel.to());
+        if (removed != null && !removed.dropped()) {
+            return;
+        }
         List<Entry> rows = channel.outgoing(
                 state, progress.sent, Math.min(backlog.sent(), progress.delivered + WINDOW_MESSAGES), SEND_BYTES);
         if (rows.isEmpty()) {

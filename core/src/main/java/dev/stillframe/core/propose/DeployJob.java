@@ -5,9 +5,11 @@ import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.catalog.Jars;
+import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.catalog.Placement;
 import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.state.Rows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,11 +52,7 @@ final class DeployJob implements Job {
         if (placement == null || cut.stamp() <= ticket.forward().after()) {
             return false;
         }
-        List<String> obstacles = cut.run().catalog().obstaclesTo(placement);
-        if (obstacles.isEmpty() && !activating) {
-            // Not again on activation: the old code may have written a row since, and other groups have gone ahead.
-            obstacles = cut.run().catalog().rowsStrandedBy(placement, cut.run().state());
-        }
+        List<String> obstacles = Review.obstacles(cut.run().catalog(), cut.run().state(), placement, activating);
         if (!obstacles.isEmpty()) {
             leading.replies()
                     .refuse(
@@ -65,11 +63,21 @@ final class DeployJob implements Job {
             return true;
         }
         if (activating) {
-            cut.add(new Item.Retire(release));
-            cut.add(new Item.Activate(release));
+            activate(cut, placement);
         }
         cut.want();
         leading.replies().hold(ticket, cut.stamp(), new Answer(new byte[0]));
         return true;
+    }
+
+    private void activate(Cut cut, Placement placement) {
+        Rows state = cut.run().state();
+        Leftovers before = Leftovers.of(state);
+        Leftovers after = before.after(cut.run().catalog().placementOf(release.application()), placement, state);
+        if (!after.equals(before)) {
+            cut.add(new Item.Leave(after));
+        }
+        cut.add(new Item.Retire(release));
+        cut.add(new Item.Activate(release));
     }
 }

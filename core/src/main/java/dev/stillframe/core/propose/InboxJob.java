@@ -7,6 +7,7 @@ import dev.stillframe.core.block.Task;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Refusal;
+import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Letter;
@@ -14,6 +15,7 @@ import dev.stillframe.core.message.Message;
 import dev.stillframe.core.node.Node;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The messages that have arrived on one channel. It handles them in order, so one that waits holds up only its own. */
@@ -24,14 +26,12 @@ final class InboxJob implements Job {
     /** Each message waits this long before it overfills a queue, which bounds how fast that queue can grow. */
     private static final long STUCK_MICROS = 200_000;
 
-    /** How long a message waits for its handler to be deployed here, as it may during an upgrade. */
-    private static final long DEPLOYMENT_MICROS = 60_000_000;
-
     private final Leading leading;
     private final Node node;
     private final Channel channel;
     private final TreeMap<Long, Message> queued = new TreeMap<>();
     private @Nullable Trial trial;
+    private @Nullable String missing;
     private long retryAt;
     private long stuckSince;
 
@@ -43,6 +43,12 @@ final class InboxJob implements Job {
 
     Channel channel() {
         return channel;
+    }
+
+    /** Says so if its next message waits for a deployment to finish. */
+    Stream<String> warnings() {
+        return Stream.ofNullable(missing)
+                .map(reason -> "messages from " + channel.from() + " wait, since " + reason + ": deploy again");
     }
 
     void add(Message message) {
@@ -72,6 +78,7 @@ final class InboxJob implements Job {
             }
             queued.remove(next);
             trial = null;
+            missing = null;
             stuckSince = 0;
             leading.acknowledgements().handled(message, cut.stamp());
         }
@@ -97,12 +104,17 @@ final class InboxJob implements Job {
         }
     }
 
-    /** A passing refusal is retried. A lasting one is the message's outcome, so that it blocks none behind it. */
+    /**
+     * A passing refusal is retried, and so is a handler that a deployment has yet to bring. A lasting one is the message's
+     * outcome, so that it blocks none behind it.
+     */
     private boolean refused(Cut cut, Message message, Failure failure) {
         trial = null;
         stuckSince = stuckSince == 0 ? node.now() : stuckSince;
-        if (failure.code().isPassing()
-                || (failure.code() == Code.NOT_FOUND && node.now() - stuckSince < DEPLOYMENT_MICROS)) {
+        boolean undeployed = failure.code() == Code.NOT_FOUND;
+        Leftovers.Service removed = undeployed ? Leftovers.of(cut.run().state()).serviceOf(channel.to()) : null;
+        missing = undeployed && removed == null ? failure.message() : null;
+        if (failure.code().isPassing() || (undeployed && (removed == null || !removed.dropped()))) {
             retryAt = node.now() + RETRY_MICROS;
             return false;
         }

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One term's leader, from the moment that it has committed an entry of its own. It cuts blocks on a grid of the cluster
@@ -127,6 +128,7 @@ public final class Proposer {
                     }
                     case Command.Install install -> new DeployJob(leading, ticket, install.release(), install.jar());
                     case Command.Activate activate -> new DeployJob(leading, ticket, activate.release(), null);
+                    case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
                     case Command.Barrier _ ->
                         cut -> {
                             cut.want();
@@ -203,6 +205,10 @@ public final class Proposer {
     public void abdicate() {
         leading.backlog().close();
         leading.replies().abdicate();
+    }
+
+    public Stream<String> warnings() {
+        return inboxes.values().stream().flatMap(InboxJob::warnings).sorted();
     }
 
     public void gauges(BiConsumer<String, Long> gauge) {

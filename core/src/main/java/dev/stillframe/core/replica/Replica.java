@@ -89,6 +89,12 @@ public final class Replica {
         new Deployer(node, protocols.submissions, protocols.tokens).deploy(jar, spread, done);
     }
 
+    /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */
+    public void drop(String name, Consumer<Response> done) {
+        node.timers().refresh();
+        new Deployer(node, protocols.submissions, protocols.tokens).drop(name, done);
+    }
+
     /**
      * Does the work that is due, and sends each peer one batch. Call it after any events, and after the returned number
      * of microseconds at the latest.

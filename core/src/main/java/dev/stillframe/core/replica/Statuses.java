@@ -2,20 +2,24 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.catalog.Catalog;
+import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Seals;
 import dev.stillframe.core.ledger.Ledger;
+import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.propose.Proposer;
+import dev.stillframe.core.state.Rows;
 import dev.stillframe.core.survey.Vitals;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Describes a replica for {@code status}, metrics and the console. */
 final class Statuses {
@@ -130,11 +134,33 @@ final class Statuses {
                     .forEach(group -> warnings.add("it does not hear " + Topology.groupName(group)
                             + ", so the order of updates between the two rests on their clocks ("
                             + node.limits().describe(Limit.CLOCK_MARGIN_MS) + ")"));
+            proposer.warnings().forEach(warnings::add);
+            leftovers(member.ledger.tip().state()).distinct().forEach(warnings::add);
         }
         if (member.ledger.tip().state().bytes() > node.settings().heapShareBytes(Limit.STATE_HEAP_PERCENT) / 10 * 9) {
             warnings.add("its state is within a tenth of the memory limit ("
                     + node.limits().describe(Limit.STATE_HEAP_PERCENT) + ")");
         }
         return warnings;
+    }
+
+    private static Stream<String> leftovers(Rows state) {
+        Leftovers leftovers = Leftovers.of(state);
+        Stream<String> rows = leftovers.tables().stream()
+                .map(table -> table.dropped()
+                        ? "the removed table " + table + " is half deleted: `stillframe drop " + table
+                                + "` finishes that"
+                        : kept("rows of the removed table", table.toString()));
+        Stream<Channel> channels = leftovers.services().isEmpty() ? Stream.empty() : Channel.all(state).stream();
+        return Stream.concat(
+                rows,
+                channels.filter(channel -> channel.backlog(state).count() > 0)
+                        .flatMap(channel -> Stream.ofNullable(leftovers.serviceOf(channel.to())))
+                        .filter(service -> !service.dropped())
+                        .map(service -> kept("messages to the removed service", service.name())));
+    }
+
+    private static String kept(String what, String name) {
+        return "it keeps " + what + " " + name + ", until a version has it again or `stillframe drop " + name + "`";
     }
 }

@@ -20,12 +20,16 @@ public sealed interface Command {
     /** The second half, once every group has the jar. */
     record Activate(Release release) implements Command {}
 
+    /** Deletes what is left of a removed table or service. */
+    record Drop(String name) implements Command {}
+
     static Command read(Decoder in) {
-        return switch (in.below(4)) {
+        return switch (in.below(5)) {
             case 0 -> new Call(Request.parse(in));
             case 1 -> new Barrier();
             case 2 -> new Install(Release.read(in), in.bytes());
-            default -> new Activate(Release.read(in));
+            case 3 -> new Activate(Release.read(in));
+            default -> new Drop(in.string());
         };
     }
 
@@ -38,6 +42,7 @@ public sealed interface Command {
                 out.bytes(install.jar());
             }
             case Activate activate -> activate.release().write(out.u8(3));
+            case Drop drop -> out.u8(4).string(drop.name());
         }
     }
 
@@ -45,7 +50,7 @@ public sealed interface Command {
         return switch (this) {
             case Call call -> (int) HeapBytes.of(call.request().argument().length);
             case Install install -> install.jar().length;
-            case Barrier _, Activate _ -> 0;
+            case Barrier _, Activate _, Drop _ -> 0;
         };
     }
 }

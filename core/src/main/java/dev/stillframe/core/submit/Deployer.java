@@ -13,8 +13,8 @@ import dev.stillframe.core.node.Node;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,18 +48,41 @@ public final class Deployer {
                 done.accept(new Failure(Code.BAD_REQUEST, checked.problem()));
                 return;
             }
-            everywhere(
-                    new Command.Install(release, jar),
-                    0,
-                    done,
-                    installed -> everywhere(
-                            new Command.Activate(release),
-                            installed,
-                            failure -> done.accept(new Failure(
-                                    Code.OUTCOME_UNKNOWN,
-                                    "only some groups may run the new release, so deploy again: " + failure.message())),
-                            activated -> done.accept(answer(release, activated))));
+            everywhere(new Command.Install(release, jar), 0, (failures, installed) -> {
+                if (failures.isEmpty()) {
+                    activate(release, installed, done);
+                } else {
+                    done.accept(failures.getFirst());
+                }
+            });
         });
+    }
+
+    /** Deletes what deployments have left of a table or a service, in whichever groups have some. */
+    public void drop(String name, Consumer<Response> done) {
+        everywhere(new Command.Drop(name), 0, (failures, _) -> {
+            if (failures.stream().anyMatch(failure -> failure.code() != Code.NOT_FOUND)) {
+                done.accept(new Failure(
+                        Code.OUTCOME_UNKNOWN, "not every group has finished with " + name + ", so drop it again"));
+            } else if (failures.size() == node.topology().groups()) {
+                done.accept(failures.getFirst());
+            } else {
+                done.accept(new Answer(Json.object(out -> out.writeStringField("result", name))));
+            }
+        });
+    }
+
+    private void activate(Release release, long installed, Consumer<Response> done) {
+        everywhere(
+                new Command.Activate(release),
+                installed,
+                (failures, activated) -> done.accept(
+                        failures.isEmpty()
+                                ? answer(release, activated)
+                                : new Failure(
+                                        Code.OUTCOME_UNKNOWN,
+                                        "only some groups may run the new release, so deploy again: "
+                                                + failures.getFirst().message())));
     }
 
     private Checked check(byte[] jar, int spread) {
@@ -70,8 +93,8 @@ public final class Deployer {
         }
     }
 
-    /** Submits a command to every group, and goes on with the latest stamp once all have it. */
-    private void everywhere(Command command, long after, Consumer<? super Failure> failed, LongConsumer then) {
+    /** Submits a command to every group, and goes on with their failures and latest stamp once all have replied. */
+    private void everywhere(Command command, long after, BiConsumer<List<Failure>, Long> then) {
         List<Long> stamps = new ArrayList<>();
         List<Failure> failures = new ArrayList<>();
         for (int group = 0; group < node.topology().groups(); group++) {
@@ -80,10 +103,8 @@ public final class Deployer {
                 if (response instanceof Failure failure) {
                     failures.add(failure);
                 }
-                if (stamps.size() == node.topology().groups() && failures.isEmpty()) {
-                    then.accept(Collections.max(stamps));
-                } else if (stamps.size() == node.topology().groups()) {
-                    failed.accept(failures.getFirst());
+                if (stamps.size() == node.topology().groups()) {
+                    then.accept(failures, Collections.max(stamps));
                 }
             });
         }

@@ -46,8 +46,8 @@ class UpgradeTest {
             """)
     void aSafeChangeCanBeDeployedAndRolledBack(String before, String after) throws InvalidApplication {
         Program next = changed(before, after);
-        assertThat(next.incompatibilities(deployed)).isEmpty();
-        assertThat(deployed.incompatibilities(next)).isEmpty();
+        assertThat(next.incompatibilities(deployed, false)).isEmpty();
+        assertThat(deployed.incompatibilities(next, true)).isEmpty();
     }
 
     @ParameterizedTest
@@ -64,29 +64,36 @@ class UpgradeTest {
             int rate                          | long rate                         | tax.rate: when the deployed version calls the other, the result
             """)
     void anUnsafeChangeIsExplained(String before, String after, String reason) throws InvalidApplication {
-        List<String> reasons = changed(before, after).incompatibilities(deployed);
+        List<String> reasons = changed(before, after).incompatibilities(deployed, false);
         assertThat(reasons).anyMatch(found -> found.startsWith(reason));
     }
 
     @Test
     void aServiceCanBeAddedAtTheEnd() throws InvalidApplication {
-        assertThat(deployed.incompatibilities(changed(", Spare.class", ""))).isEmpty();
+        assertThat(deployed.incompatibilities(changed(", Spare.class", ""), false))
+                .isEmpty();
     }
 
     @Test
-    void theOldCodeCanReturnBesideAnEmptyClassForAnAddedService() throws InvalidApplication {
-        Program added = changed("class Spare {}", """
-                class Spare {
-                    static final Table<Long, Price> ROWS = Table.of("rows", Long.class, Price.class);
-                    @Exposed public static void put(Update cx, Price price) { cx.put(ROWS, 1L, price); }
-                }""");
+    void aRollbackMayRemoveAServiceAndAReadThatOthersCall() throws InvalidApplication {
+        assertThat(changed(", Spare.class", "").incompatibilities(deployed, true))
+                .isEmpty();
+        assertThat(changed("rate", "levy").incompatibilities(deployed, true)).isEmpty();
+    }
 
-        assertThat(deployed.incompatibilities(added)).isEmpty();
+    @Test
+    void notEvenARollbackMayRemoveAHandlerOfAServiceThatStays() throws InvalidApplication {
+        Program sending = changed("// more", "public static void again(Update cx, int n) { cx.send(Tax::again, n); }");
+
+        assertThat(deployed.incompatibilities(sending, true))
+                .singleElement()
+                .asString()
+                .startsWith("tax.again: was removed");
     }
 
     @Test
     void theSpreadCannotChange() throws InvalidApplication {
-        assertThat(Program.load(TestJars.compile(SHOP), 2).incompatibilities(deployed))
+        assertThat(Program.load(TestJars.compile(SHOP), 2).incompatibilities(deployed, false))
                 .containsExactly("prices: would go from 2 to 4 shards, but rows cannot move");
     }
 

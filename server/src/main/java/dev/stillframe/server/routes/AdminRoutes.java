@@ -12,6 +12,7 @@ import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class AdminRoutes {
             case "/v1/admin/status" -> get(head, (_, done) -> reports.status(done));
             case "/v1/admin/log" -> log(head);
             case "/v1/admin/deploy" -> post(head, deploy(head));
+            case "/v1/admin/drop" -> post(head, Route.withSmallBody(this::drop));
             case "/v1/admin/pin" -> pin(head);
             case "/v1/admin/pinned" -> pinned(head);
             case "/v1/admin/roster" -> post(head, Route.withSmallBody((body, done) -> done.accept(announce(body))));
@@ -63,6 +65,11 @@ public final class AdminRoutes {
                 MAX_JAR_BYTES,
                 "16 MiB for a jar",
                 (jar, done) -> replica.run(it -> it.deploy(jar, spread, response -> done.accept(Reply.of(response)))));
+    }
+
+    private void drop(byte[] name, Consumer<Reply> done) {
+        replica.run(
+                it -> it.drop(new String(name, StandardCharsets.UTF_8), response -> done.accept(Reply.of(response))));
     }
 
     private Route pin(HttpRequest head) {

@@ -85,12 +85,15 @@ class MixedReleasesTest {
         assertThat(stage.read(0, "front.count", "{}").code()).isEqualTo("unavailable");
         assertThat(stage.update(0, "front.keep_count", "{}").code()).isEqualTo("unavailable");
         stage.update(0, "front.poke", "{}").result();
-        stage.runFor(2_000);
+        stage.runFor(90_000);
+        assertThat(stage.warnings())
+                .containsExactly("messages from front wait, since back has no update named poked: deploy again");
         assertThat(stage.read(0, "front.note", "'heard'").outcome()).isEqualTo("null");
 
         stage.cluster.deploy(SECOND, 1);
 
         stage.awaitOutcome(0, "front.note", "'heard'", "'Done[value=2]'");
+        assertThat(stage.warnings()).isEmpty();
         assertThat(stage.update(0, "front.keep_count", "{}").outcome()).isEqualTo("2");
         assertEveryRouteGives("'front 2: Item[name=back 2, colour=red]'");
     }

@@ -42,7 +42,7 @@ class RemovedTableTest {
         for (int tries = 0; tries < 2; tries++) {
             assertThat(stage.cluster.tryDeploy(3, WITHOUT, 1)).isInstanceOfSatisfying(Failure.class, failure -> {
                 assertThat(failure.code()).isEqualTo(Code.BAD_REQUEST);
-                assertThat(failure.message()).contains("store.rows: was removed, but has rows in store");
+                assertThat(failure.message()).contains("store.rows: was removed, but has rows");
             });
         }
         assertThat(rowsAfter(stage)).isEqualTo("[Row[key=7, value=65]]");

@@ -201,6 +201,19 @@ final class Stage {
         cluster.awaitReady();
     }
 
+    Reply startDrop(String name) {
+        Reply reply = new Reply();
+        cluster.submitDrop(0, name, response -> reply.response = response);
+        return reply;
+    }
+
+    List<String> warnings() {
+        return cluster.machines().stream()
+                .filter(Machine::isUp)
+                .flatMap(machine -> machine.replica().status().warnings().stream())
+                .toList();
+    }
+
     /** The sum over the nodes that are up. */
     long count(Counter counter) {
         return cluster.machines().stream()

@@ -1,0 +1,55 @@
+package dev.stillframe.core.propose;
+
+import dev.stillframe.core.block.Item;
+import dev.stillframe.core.call.Answer;
+import dev.stillframe.core.call.Code;
+import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.catalog.Leftovers;
+import dev.stillframe.core.state.Rows;
+
+/** One group's part in dropping a removed table or service. It deletes a few rows in each block, so updates go on. */
+final class DropJob implements Job {
+    private static final int ROWS_PER_BLOCK = 1000;
+
+    private final Leading leading;
+    private final Ticket ticket;
+    private final String name;
+    private boolean begun;
+
+    DropJob(Leading leading, Ticket ticket, String name) {
+        this.leading = leading;
+        this.ticket = ticket;
+        this.name = name;
+    }
+
+    @Override
+    public boolean attempt(Cut cut) {
+        Rows state = cut.run().state();
+        if (!begun) {
+            if (!Leftovers.of(state).has(name) && !leading.replies().mayHaveRun(ticket)) {
+                leading.replies()
+                        .refuse(
+                                ticket,
+                                new Failure(Code.NOT_FOUND, "no removed table or service named " + name + " is kept"));
+                return true;
+            }
+            cut.add(new Item.Leave(Leftovers.of(state).drop(name)));
+            begun = true;
+        }
+        cut.want();
+        Leftovers leftovers = Leftovers.of(state);
+        Leftovers.Table table = leftovers.tables().stream()
+                .filter(Leftovers.Table::dropped)
+                .findFirst()
+                .orElse(null);
+        if (table == null) {
+            leading.replies().hold(ticket, cut.stamp(), new Answer(new byte[0]));
+            return true;
+        }
+        cut.add(new Item.Purge(table.prefix(), ROWS_PER_BLOCK));
+        if (!table.hasRows(state)) {
+            cut.add(new Item.Leave(leftovers.without(table)));
+        }
+        return false;
+    }
+}

@@ -1,0 +1,126 @@
+package dev.stillframe.core.propose;
+
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.catalog.Catalog;
+import dev.stillframe.core.catalog.Leftovers;
+import dev.stillframe.core.catalog.PastReleases;
+import dev.stillframe.core.catalog.Placement;
+import dev.stillframe.core.catalog.Shard;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.message.Channel;
+import dev.stillframe.core.message.Letter;
+import dev.stillframe.core.state.Rows;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds every reason why one group must refuse a release. */
+final class Review {
+    private final Catalog catalog;
+    private final Rows state;
+    private final Placement next;
+    private final @Nullable Placement deployed;
+    private final Set<String> obstacles = new LinkedHashSet<>();
+
+    private Review(Catalog catalog, Rows state, Placement next) {
+        this.catalog = catalog;
+        this.state = state;
+        this.next = next;
+        this.deployed = catalog.placementOf(next.release().application());
+    }
+
+    /**
+     * Rows and messages are judged only before activation. The old code may have made more since, but by then other
+     * groups have gone ahead.
+     */
+    static List<String> obstacles(Catalog catalog, Rows state, Placement next, boolean activating) {
+        var review = new Review(catalog, state, next);
+        review.checkCode();
+        review.checkLeftovers();
+        if (review.obstacles.isEmpty() && !activating) {
+            review.checkRows();
+            review.checkMessages();
+        }
+        return List.copyOf(review.obstacles);
+    }
+
+    private void checkCode() {
+        if (deployed != null) {
+            obstacles.addAll(
+                    next.program().incompatibilities(deployed.program(), PastReleases.includes(state, next.release())));
+        }
+        for (Placement other : catalog.placements()) {
+            if (other != deployed) {
+                Set<String> taken = other.names().collect(Collectors.toSet());
+                next.names()
+                        .filter(taken::contains)
+                        .forEach(name -> obstacles.add("application "
+                                + other.release().application() + " already has a service named " + name));
+            }
+        }
+    }
+
+    private void checkLeftovers() {
+        Leftovers leftovers = Leftovers.of(state);
+        for (Leftovers.Table table : leftovers.tablesFoundBy(next)) {
+            if (table.dropped()) {
+                obstacles.add(table + ": is half deleted; first finish with `stillframe drop " + table + "`");
+            }
+        }
+        for (ServiceType service : next.program().services()) {
+            var placed = Leftovers.Service.of(next.shardsOf(service));
+            for (Leftovers.Service removed : leftovers.services()) {
+                boolean namesake = removed.name().equals(placed.name())
+                        || !Collections.disjoint(removed.shards(), placed.shards());
+                if (namesake
+                        && !(removed.shards().equals(placed.shards()) && removed.firstGroup() == placed.firstGroup())) {
+                    obstacles.add(service + ": would be " + placeOf(placed) + ", but the removed service "
+                            + removed.name() + " was " + placeOf(removed)
+                            + "; give it that place in @Application's list, or another name");
+                }
+            }
+        }
+    }
+
+    private static String placeOf(Leftovers.Service service) {
+        String group = Topology.groupName(service.firstGroup());
+        return service.shards().size() == 1 ? "in " + group : service.shards().size() + " shards from " + group + " on";
+    }
+
+    /** A rollback may leave rows behind, since it cannot wait for their deletion. */
+    private void checkRows() {
+        if (deployed == null
+                || !PastReleases.areKnown(state, next.release())
+                || PastReleases.includes(state, next.release())) {
+            return;
+        }
+        for (Leftovers.Table table : Leftovers.tablesLeft(deployed, next, state)) {
+            obstacles.add(table + ": was removed, but has rows; delete them first, or keep the table's field");
+        }
+    }
+
+    /** A message outlives the version that sent it. */
+    private void checkMessages() {
+        Map<String, ServiceType> services = next.shards().collect(Collectors.toMap(Shard::name, Shard::service));
+        for (Channel channel : Channel.all(state)) {
+            ServiceType sender = services.get(channel.from());
+            ServiceType receiver = services.get(channel.to());
+            if (sender != null || receiver != null) {
+                for (Letter letter : channel.waiting(state)) {
+                    require(receiver, letter.method());
+                    require(sender, letter.callback());
+                }
+            }
+        }
+    }
+
+    private void require(@Nullable ServiceType service, @Nullable String method) {
+        if (service != null && method != null && service.method(method) == null) {
+            obstacles.add(service + "." + method + ": was removed, but messages that need it are still waiting");
+        }
+    }
+}
