@@ -1,8 +1,5 @@
 package dev.stillframe.cluster;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.dataformat.toml.TomlFactory;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Topology;
@@ -15,7 +12,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /** Reads and checks {@code cluster.toml}. {@link ClusterFileText} writes it. */
 public final class ClusterFile {
@@ -55,27 +51,11 @@ public final class ClusterFile {
     }
 
     static Fields fields(String text) throws IOException {
-        try (JsonParser parser = new TomlFactory().createParser(text.replaceFirst("^\uFEFF", ""))) {
-            return Fields.read(parser);
-        } catch (JsonProcessingException e) {
-            throw syntaxError(text, e);
-        }
+        return Toml.parse(text, Fields::read);
     }
 
     static Topology topology(Fields file) {
         return new Topology((int) file.number("groups", 1, MAX_GROUPS), (int) file.number("replicas", 1, MAX_REPLICAS));
-    }
-
-    private static ClusterException syntaxError(String text, JsonProcessingException error) {
-        int number = error.getLocation() == null
-                ? 1
-                : Math.max(1, error.getLocation().getLineNr());
-        String line = text.lines().skip(number - 1).findFirst().orElse("");
-        // Pasted text brings odd spaces and quotes, which look right until they are spelled out.
-        String shown = line.codePoints()
-                .mapToObj(c -> c >= ' ' && c <= '~' ? Character.toString(c) : "<U+%04X>".formatted(c))
-                .collect(Collectors.joining());
-        return new ClusterException("line " + number + " is not TOML (" + error.getOriginalMessage() + "): " + shown);
     }
 
     static Limits limits(Fields table) {

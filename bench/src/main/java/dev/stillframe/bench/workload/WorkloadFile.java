@@ -2,12 +2,12 @@ package dev.stillframe.bench.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.Toml;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -71,11 +71,9 @@ public final class WorkloadFile {
 
     private static JsonNode tree(String name, String text) {
         try {
-            return new TomlMapper().readTree(text.startsWith("\uFEFF") ? text.substring(1) : text);
-        } catch (JsonProcessingException e) {
-            String line =
-                    e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
-            throw new ClusterException("%s%s: not TOML: %s".formatted(name, line, e.getOriginalMessage()), e);
+            return Toml.parse(text, new ObjectMapper()::readTree);
+        } catch (IOException | ClusterException e) {
+            throw ClusterException.of(name, e);
         }
     }
 

@@ -68,7 +68,8 @@ class WorkloadFileTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             seed = 1         | sede = 1          | test.toml: unknown key 'sede'
             seed = 1         | seed = 1.5        | seed must be a whole number
-            seed = 1         | seed = = 1        | line 1: not TOML
+            seed = 1         | seed = = 1        | test.toml: line 1 is not TOML
+            seed = 1         | seed =\u00A01     | seed =<U+00A0>1
             users = 100      | users = 0         | data: users must be a number from 1 to
             seconds = 2      | seconds = 2.5     | phase 1: seconds must be a whole number
             good = 0.9       | # none            | phase 1: good is missing
