@@ -16,15 +16,15 @@ import org.jspecify.annotations.Nullable;
 final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     private static final long OPENING_PATIENCE_NANOS = 5_000_000_000L;
 
-    private final Node node;
+    private final ConnectionPool pool;
     private final boolean secure;
     private @Nullable Channel channel;
     private @Nullable Exchange exchange;
     private boolean open;
     private long busySince = System.nanoTime();
 
-    Connection(Node node, boolean secure) {
-        this.node = node;
+    Connection(ConnectionPool pool, boolean secure) {
+        this.pool = pool;
         this.secure = secure;
     }
 
@@ -52,7 +52,7 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
 
     /** Reports the end of the channel, or that it never opened. */
     void closed() {
-        node.closed(this, open, exchange);
+        pool.closed(this, open, exchange);
         exchange = null;
     }
 
@@ -85,11 +85,11 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         exchange = null;
         long sentAt = busySince;
         if (HttpUtil.isKeepAlive(response)) {
-            node.freed(this);
+            pool.freed(this);
         } else {
             close();
         }
-        node.answered(answered, response.status().code(), response.content(), sentAt);
+        pool.answered(answered, response.status().code(), response.content(), sentAt);
     }
 
     @Override
@@ -99,6 +99,6 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
 
     private void opened() {
         open = true;
-        node.opened(this);
+        pool.opened(this);
     }
 }

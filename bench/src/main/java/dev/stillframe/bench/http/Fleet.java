@@ -41,7 +41,7 @@ public final class Fleet {
 
     private final EventLoop loop;
     private final @Nullable SslContext tls;
-    private final List<Node> nodes;
+    private final List<ConnectionPool> nodes;
     private final SplittableRandom random = new SplittableRandom();
     private byte[] body = new byte[1 << 16];
     private boolean closed;
@@ -51,7 +51,7 @@ public final class Fleet {
         this.tls = target.tls();
         Norm norm = new Norm();
         this.nodes = target.urls().stream()
-                .map(url -> new Node(this, url, target.commonHeaders(url), new Standing(norm)))
+                .map(url -> new ConnectionPool(this, url, target.commonHeaders(url), new Standing(norm)))
                 .toList();
     }
 
@@ -81,7 +81,7 @@ public final class Fleet {
     /** Closes every connection. Exchanges under way are lost. */
     public void close() {
         closed = true;
-        nodes.forEach(Node::close);
+        nodes.forEach(ConnectionPool::close);
     }
 
     /** Draws again, where walking on to the next node would double the load on a bad node's neighbour. */
@@ -99,7 +99,7 @@ public final class Fleet {
         return best;
     }
 
-    private static int doubt(Node node, long now) {
+    private static int doubt(ConnectionPool node, long now) {
         return (node.standing().isShunned() ? 4 : 0)
                 + (node.standing().isSilent(now) ? 2 : 0)
                 + (node.hasIdleConnection() ? 0 : 1);

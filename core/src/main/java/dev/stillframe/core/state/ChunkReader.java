@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds and hashes a snapshot from its {@link Chunks}, given in order. For one thread at a time. */
 public final class ChunkReader {
-    private record OpenInner(byte[] page, List<Node> children) {}
+    private record OpenInner(byte[] page, List<Subtree> children) {}
 
     /** A leaf whose blobs are still arriving. The rows before {@code next} are complete. */
     private static final class OpenLeaf {
@@ -31,7 +31,7 @@ public final class ChunkReader {
     private final ArrayDeque<OpenInner> path = new ArrayDeque<>();
     private final Encoder blobSoFar = new Encoder();
     private @Nullable OpenLeaf leaf;
-    private @Nullable Node root;
+    private @Nullable Subtree root;
     private int leafDepth = -1;
 
     /** Reads all that remains of {@code chunk}. After a {@link MalformedException} the reader is of no more use. */
@@ -42,8 +42,8 @@ public final class ChunkReader {
             }
             if (leaf == null) {
                 switch (chunk.u8()) {
-                    case Node.INNER -> openInner(chunk);
-                    case Node.LEAF -> leaf = openLeaf(chunk);
+                    case Subtree.INNER -> openInner(chunk);
+                    case Subtree.LEAF -> leaf = openLeaf(chunk);
                     default -> throw new MalformedException("a node has an unknown tag");
                 }
             }
@@ -66,7 +66,7 @@ public final class ChunkReader {
     }
 
     private void openInner(Decoder in) {
-        if (path.size() == Node.MAX_DEPTH) {
+        if (path.size() == Subtree.MAX_DEPTH) {
             throw new MalformedException("the tree is too deep");
         }
         path.push(new OpenInner(Page.ofKeys(Page.readKeys(in)), new ArrayList<>()));
@@ -104,7 +104,7 @@ public final class ChunkReader {
     }
 
     /** Hands a finished node to its parent, which it may finish in turn. */
-    private void close(Node node) {
+    private void close(Subtree node) {
         hasher.hash(node);
         OpenInner parent = path.peek();
         if (parent == null) {
@@ -114,7 +114,7 @@ public final class ChunkReader {
         parent.children().add(node);
         if (parent.children().size() > Page.count(parent.page())) {
             path.pop();
-            close(new Inner(parent.page(), parent.children().toArray(new Node[0])));
+            close(new Inner(parent.page(), parent.children().toArray(new Subtree[0])));
         }
     }
 }

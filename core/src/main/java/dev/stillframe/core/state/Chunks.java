@@ -31,16 +31,16 @@ public final class Chunks {
         new Chunks((long) index * CHUNK_BYTES, (index + 1L) * CHUNK_BYTES, out).write(snapshot.root, 0);
     }
 
-    private void write(Node node, long start) {
+    private void write(Subtree node, long start) {
         if (start >= to || start + node.bytes() <= from) {
             return;
         }
         if (node instanceof Inner inner) {
             if (start >= from) {
-                Page.writeKeys(inner.page, out.u8(Node.INNER));
+                Page.writeKeys(inner.page, out.u8(Subtree.INNER));
             }
             long next = start + inner.ownBytes();
-            for (Node child : inner.children) {
+            for (Subtree child : inner.children) {
                 write(child, next);
                 next += child.bytes();
             }
@@ -54,7 +54,7 @@ public final class Chunks {
     }
 
     private void writeRows(Leaf leaf) {
-        Page.writeKeys(leaf.page, out.u8(Node.LEAF));
+        Page.writeKeys(leaf.page, out.u8(Subtree.LEAF));
         for (int i = 0; i < leaf.count(); i++) {
             Blob blob = leaf.blob(i);
             if (blob == null) {

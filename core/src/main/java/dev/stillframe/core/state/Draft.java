@@ -14,7 +14,7 @@ public final class Draft implements Rows {
 
     private final Hasher hasher;
     private final long baseBytes;
-    private Node root;
+    private Subtree root;
 
     Draft(Snapshot base, boolean roomy) {
         hasher = new Hasher(roomy);
@@ -63,24 +63,24 @@ public final class Draft implements Rows {
         return hasher.allocatedBytes() - growth;
     }
 
-    private static Node put(Node node, byte[] key, byte[] inline, @Nullable Blob blob) {
+    private static Subtree put(Subtree node, byte[] key, byte[] inline, @Nullable Blob blob) {
         if (!(node instanceof Inner inner)) {
             return node.asLeaf().with(key, inline, blob);
         }
         int index = inner.indexFor(key);
-        Node child = put(inner.children[index], key, inline, blob);
+        Subtree child = put(inner.children[index], key, inline, blob);
         return child.isOverfull() ? inner.withSplitChild(index, child.split(key)) : inner.withChild(index, child);
     }
 
     /** Returns {@link Leaf#EMPTY}, at any level, if no row is left. */
-    private static Node delete(Node node, byte[] key) {
+    private static Subtree delete(Subtree node, byte[] key) {
         if (!(node instanceof Inner inner)) {
             Leaf leaf = node.asLeaf().without(key);
             return leaf.count() == 0 ? Leaf.EMPTY : leaf;
         }
         int index = inner.indexFor(key);
-        Node[] children = inner.children;
-        Node child = delete(children[index], key);
+        Subtree[] children = inner.children;
+        Subtree child = delete(children[index], key);
         if (child == children[index]) {
             return inner;
         }
@@ -93,8 +93,8 @@ public final class Draft implements Rows {
         return index == 0 ? inner.withOneForTwo(0, children[1]) : inner.withOneForTwo(index - 1, children[index - 1]);
     }
 
-    private static Inner withShrunkChild(Inner inner, int index, Node child) {
-        Node[] children = inner.children;
+    private static Inner withShrunkChild(Inner inner, int index, Subtree child) {
+        Subtree[] children = inner.children;
         // Whether a node was copied depends on when commits fell. The shape must not, so only a lost child counts.
         boolean shrunk =
                 !(child instanceof Inner below) || below.children.length < ((Inner) children[index]).children.length;

@@ -38,7 +38,7 @@ final class Hasher {
     }
 
     /** Hashes whatever part of the subtree has no hash yet, which freezes it. */
-    <T extends Node> T hash(T node) {
+    <T extends Subtree> T hash(T node) {
         if (!node.isHashed()) {
             long bytes;
             if (node instanceof Inner inner && inner.preimage != null) {
@@ -73,11 +73,11 @@ final class Hasher {
     /** Returns the subtree's bytes. */
     private long writePreimage(Inner inner) {
         long bytes = inner.ownBytes();
-        for (Node child : inner.children) {
+        for (Subtree child : inner.children) {
             bytes += hash(child).bytes();
         }
-        Page.writeKeys(inner.page, preimage.truncate(0).u8(Node.INNER));
-        for (Node child : inner.children) {
+        Page.writeKeys(inner.page, preimage.truncate(0).u8(Subtree.INNER));
+        for (Subtree child : inner.children) {
             child.writeHash(preimage);
         }
         if (keepsPreimages && inner.sharesPage) {
@@ -93,7 +93,7 @@ final class Hasher {
         long bytes = inner.unchangedBytes;
         for (int rest = inner.changed; rest != 0; rest &= rest - 1) {
             int index = Integer.numberOfTrailingZeros(rest);
-            Node child = hash(inner.children[index]);
+            Subtree child = hash(inner.children[index]);
             child.copyHash(older, older.length - (inner.children.length - index) * Sha256.BYTES);
             bytes += child.bytes();
         }
@@ -103,7 +103,7 @@ final class Hasher {
 
     private long writePreimage(Leaf leaf) {
         long bytes = leaf.ownBytes();
-        Page.writeKeys(leaf.page, preimage.truncate(0).u8(Node.LEAF));
+        Page.writeKeys(leaf.page, preimage.truncate(0).u8(Subtree.LEAF));
         for (int i = 0; i < leaf.count(); i++) {
             writeValueHash(leaf, i, preimage);
             Blob blob = leaf.blob(i);

@@ -5,10 +5,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Children, and a page of the separators between them. Child {@code i} holds the keys below separator {@code i}. */
-final class Inner extends Node {
+final class Inner extends Subtree {
     static final int MAX_CHILDREN = 16;
 
-    final Node[] children;
+    final Subtree[] children;
 
     /** Whether the page came from an older version of this node, so that this version did not allocate it. */
     final boolean sharesPage;
@@ -25,25 +25,25 @@ final class Inner extends Node {
     /** The last version's {@link #bytes}, without the children that have changed. */
     long unchangedBytes;
 
-    private Inner(byte[] page, Node[] children, boolean sharesPage) {
+    private Inner(byte[] page, Subtree[] children, boolean sharesPage) {
         super(page);
         this.children = children;
         this.sharesPage = sharesPage;
     }
 
-    Inner(byte[] page, Node[] children) {
+    Inner(byte[] page, Subtree[] children) {
         this(page, children, false);
     }
 
     static Inner above(Split split) {
-        return new Inner(Page.ofKeys(split.separator()), new Node[] {split.left(), split.right()});
+        return new Inner(Page.ofKeys(split.separator()), new Subtree[] {split.left(), split.right()});
     }
 
     int indexFor(byte[] key) {
         return Page.countUpTo(page, key);
     }
 
-    Node childFor(byte[] key) {
+    Subtree childFor(byte[] key) {
         return children[indexFor(key)];
     }
 
@@ -57,7 +57,7 @@ final class Inner extends Node {
     }
 
     /** Changes this node if the draft owns it, or else a copy. */
-    Inner withChild(int index, Node child) {
+    Inner withChild(int index, Subtree child) {
         Inner owned = isHashed() ? nextVersion() : this;
         if ((owned.changed & (1 << index)) == 0) {
             owned.changed |= 1 << index;
@@ -68,7 +68,7 @@ final class Inner extends Node {
     }
 
     Inner withSplitChild(int index, Split split) {
-        Node[] next = Arrays.copyOf(children, children.length + 1);
+        Subtree[] next = Arrays.copyOf(children, children.length + 1);
         System.arraycopy(children, index, next, index + 1, children.length - index);
         next[index] = split.left();
         next[index + 1] = split.right();
@@ -76,8 +76,8 @@ final class Inner extends Node {
     }
 
     /** A node in which {@code child} stands for both the child at {@code index} and the one after it. */
-    Inner withOneForTwo(int index, Node child) {
-        Node[] next = Arrays.copyOf(children, children.length - 1);
+    Inner withOneForTwo(int index, Subtree child) {
+        Subtree[] next = Arrays.copyOf(children, children.length - 1);
         System.arraycopy(children, index + 1, next, index, next.length - index);
         next[index] = child;
         return new Inner(Page.without(page, index), next);
@@ -100,12 +100,12 @@ final class Inner extends Node {
     }
 
     @Override
-    Node merge(byte[] separator, Node right) {
-        Node[] others = ((Inner) right).children;
+    Subtree merge(byte[] separator, Subtree right) {
+        Subtree[] others = ((Inner) right).children;
         List<Entry> rows = Page.rows(page);
         rows.add(new Entry(separator, Page.NO_VALUE));
         rows.addAll(Page.rows(right.page));
-        Node[] merged = Arrays.copyOf(children, children.length + others.length);
+        Subtree[] merged = Arrays.copyOf(children, children.length + others.length);
         System.arraycopy(others, 0, merged, children.length, others.length);
         return new Inner(Page.of(rows), merged);
     }

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Rows. Each change makes a new leaf. */
-final class Leaf extends Node {
+final class Leaf extends Subtree {
     static final int MAX_ROWS = 16;
     static final int MAX_PAGE_BYTES = 512;
 
@@ -100,7 +100,7 @@ final class Leaf extends Node {
     }
 
     @Override
-    Node merge(byte[] separator, Node right) {
+    Subtree merge(byte[] separator, Subtree right) {
         Leaf other = right.asLeaf();
         List<Entry> rows = Page.rows(page);
         rows.addAll(Page.rows(other.page));

@@ -14,16 +14,16 @@ import org.jspecify.annotations.Nullable;
  * that snapshot would or throws {@link MalformedException}.
  */
 public final class ProvenRows implements Rows {
-    private final Node root;
+    private final Subtree root;
 
-    private ProvenRows(Node root) {
+    private ProvenRows(Subtree root) {
         this.root = root;
     }
 
     public static ProvenRows parse(byte[] proof) {
         Decoder in = new Decoder(proof);
         Hasher hasher = new Hasher();
-        Node root = hasher.hash(readNode(in, hasher, 0));
+        Subtree root = hasher.hash(readNode(in, hasher, 0));
         // A padded number or a shorter prefix would be a second spelling of the same proof.
         Encoder canonical = new Encoder(proof.length);
         Witness.write(root, ProvenRows::shownRows, hasher, canonical);
@@ -47,16 +47,16 @@ public final class ProvenRows implements Rows {
         return new Scan(from, to, limit, maxBytes, backward).run(root);
     }
 
-    private static Node readNode(Decoder in, Hasher hasher, int depth) {
-        if (depth > Node.MAX_DEPTH) {
+    private static Subtree readNode(Decoder in, Hasher hasher, int depth) {
+        if (depth > Subtree.MAX_DEPTH) {
             throw new MalformedException("the proof is too deep");
         }
         return switch (in.u8()) {
-            case Node.PRUNED -> new Pruned(in);
-            case Node.LEAF -> readLeaf(in, hasher);
-            case Node.INNER -> {
+            case Subtree.PRUNED -> new Pruned(in);
+            case Subtree.LEAF -> readLeaf(in, hasher);
+            case Subtree.INNER -> {
                 byte[][] separators = Page.readKeys(in);
-                Node[] children = new Node[separators.length + 1];
+                Subtree[] children = new Subtree[separators.length + 1];
                 Arrays.setAll(children, _ -> readNode(in, hasher, depth + 1));
                 yield new Inner(Page.ofKeys(separators), children);
             }
@@ -75,7 +75,7 @@ public final class ProvenRows implements Rows {
         return new Leaf(Page.ofKeys(keys), blobs);
     }
 
-    private static @Nullable BitSet shownRows(Node node) {
+    private static @Nullable BitSet shownRows(Subtree node) {
         BitSet rows = new BitSet();
         if (node instanceof Leaf leaf) {
             for (int i = 0; i < leaf.count(); i++) {

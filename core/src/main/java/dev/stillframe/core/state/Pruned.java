@@ -3,7 +3,7 @@ package dev.stillframe.core.state;
 import dev.stillframe.core.wire.Decoder;
 
 /** A subtree of which a proof gives only the hash. No draft ever holds one. */
-final class Pruned extends Node {
+final class Pruned extends Subtree {
     Pruned(Decoder hash) {
         super(Page.EMPTY);
         setHash(hash, OVERHEAD_BYTES);
@@ -25,7 +25,7 @@ final class Pruned extends Node {
     }
 
     @Override
-    Node merge(byte[] separator, Node right) {
+    Subtree merge(byte[] separator, Subtree right) {
         throw new IllegalStateException("a proof cannot be edited");
     }
 }

@@ -15,8 +15,8 @@ public final class RowBatch {
     private static final int CACHE_LINE_BYTES = 64;
 
     private final List<byte[]> keys = new ArrayList<>();
-    private final List<Node> roots = new ArrayList<>();
-    private final Node[] nodes = new Node[STRIDE];
+    private final List<Subtree> roots = new ArrayList<>();
+    private final Subtree[] nodes = new Subtree[STRIDE];
     private final int[] scratch = new int[STRIDE];
     private int descended = -1;
 
@@ -75,7 +75,7 @@ public final class RowBatch {
     }
 
     /** Brings a node's arrays into the processor's cache. The result means nothing. */
-    private static int touch(Node node) {
+    private static int touch(Subtree node) {
         byte[] page = node.page;
         int last = page.length - 1;
         int sum = node instanceof Inner inner ? inner.children.length : 0;

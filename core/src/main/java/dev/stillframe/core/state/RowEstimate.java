@@ -4,7 +4,7 @@ package dev.stillframe.core.state;
 final class RowEstimate {
     private RowEstimate() {}
 
-    static long of(Node node, byte[] from, byte[] to) {
+    static long of(Subtree node, byte[] from, byte[] to) {
         int last = Page.countBelow(node.page, to);
         if (!(node instanceof Inner inner)) {
             return Math.max(0, last - Page.countBelow(node.page, from));
@@ -17,8 +17,8 @@ final class RowEstimate {
         return rows;
     }
 
-    private static long ofWhole(Node subtree) {
-        Node node = subtree;
+    private static long ofWhole(Subtree subtree) {
+        Subtree node = subtree;
         while (node instanceof Inner inner) {
             node = inner.children[0];
         }

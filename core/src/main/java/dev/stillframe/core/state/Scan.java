@@ -22,7 +22,7 @@ final class Scan {
         this.backward = backward;
     }
 
-    List<Entry> run(Node root) {
+    List<Entry> run(Subtree root) {
         if (readsAnything()) {
             visit(root);
         }
@@ -43,7 +43,7 @@ final class Scan {
         return stopped && !backward ? Page.successor(rows.getLast().key()) : to;
     }
 
-    private void visit(Node node) {
+    private void visit(Subtree node) {
         int last = Page.countBelow(node.page, to);
         if (node instanceof Inner inner) {
             int first = inner.indexFor(from);

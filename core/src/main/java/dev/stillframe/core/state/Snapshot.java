@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 public final class Snapshot implements Rows {
     public static final Snapshot EMPTY = new Snapshot(Leaf.EMPTY);
 
-    final Node root;
+    final Subtree root;
 
-    Snapshot(Node root) {
+    Snapshot(Subtree root) {
         this.root = root;
     }
 

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * other values in their leaves.
  */
 public final class Witness implements Rows {
-    private final Node root;
+    private final Subtree root;
 
     /** The nodes that reads entered, and for a leaf the rows whose values they took. */
-    private final IdentityHashMap<Node, BitSet> entered = new IdentityHashMap<>();
+    private final IdentityHashMap<Subtree, BitSet> entered = new IdentityHashMap<>();
 
     public Witness(Snapshot snapshot) {
         root = snapshot.root;
@@ -45,7 +45,7 @@ public final class Witness implements Rows {
         return out.toBytes();
     }
 
-    private void cover(Node node, byte[] from, byte[] to) {
+    private void cover(Subtree node, byte[] from, byte[] to) {
         BitSet rows = entered.computeIfAbsent(node, _ -> new BitSet());
         int last = Page.countBelow(node.page, to);
         if (node instanceof Inner inner) {
@@ -58,18 +58,18 @@ public final class Witness implements Rows {
     }
 
     /** Prunes the nodes for which {@code shown} gives null, and hides the values of the rows that it leaves out. */
-    static void write(Node node, Function<Node, @Nullable BitSet> shown, Hasher hasher, Encoder out) {
+    static void write(Subtree node, Function<Subtree, @Nullable BitSet> shown, Hasher hasher, Encoder out) {
         BitSet rows = shown.apply(node);
         if (rows == null) {
-            node.writeHash(out.u8(Node.PRUNED));
+            node.writeHash(out.u8(Subtree.PRUNED));
         } else if (node instanceof Inner inner) {
-            Page.writeKeys(inner.page, out.u8(Node.INNER));
-            for (Node child : inner.children) {
+            Page.writeKeys(inner.page, out.u8(Subtree.INNER));
+            for (Subtree child : inner.children) {
                 write(child, shown, hasher, out);
             }
         } else {
             Leaf leaf = node.asLeaf();
-            Page.writeKeys(leaf.page, out.u8(Node.LEAF));
+            Page.writeKeys(leaf.page, out.u8(Subtree.LEAF));
             for (int i = 0; i < leaf.count(); i++) {
                 if (rows.get(i)) {
                     leaf.writeValue(i, 1, out);

@@ -64,7 +64,7 @@ class ChunksTest {
     void refusesEndlessNesting() {
         Encoder nested = new Encoder();
         for (int depth = 0; depth < 100; depth++) {
-            nested.u8(Node.INNER).u8(0).u8(0);
+            nested.u8(Subtree.INNER).u8(0).u8(0);
         }
         assertThatThrownBy(() -> new ChunkReader().read(new Decoder(nested.toBytes())))
                 .isInstanceOf(MalformedException.class)
@@ -73,8 +73,8 @@ class ChunksTest {
 
     @Test
     void refusesAnUnbalancedTree() {
-        Node deeper = new Inner(Page.EMPTY, new Node[] {Leaf.EMPTY});
-        Node root = new Hasher().hash(Inner.above(new Node.Split(Leaf.EMPTY, key(1, 1), deeper)));
+        Subtree deeper = new Inner(Page.EMPTY, new Subtree[] {Leaf.EMPTY});
+        Subtree root = new Hasher().hash(Inner.above(new Subtree.Split(Leaf.EMPTY, key(1, 1), deeper)));
         assertThatThrownBy(() -> RandomRows.throughChunks(new Snapshot(root)))
                 .isInstanceOf(MalformedException.class)
                 .hasMessageContaining("different depths");

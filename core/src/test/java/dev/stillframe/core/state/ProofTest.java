@@ -87,8 +87,8 @@ class ProofTest {
 
     @Test
     void refusesASecondSpelling() {
-        assertThat(ProvenRows.parse(new byte[] {Node.LEAF, 0, 0}).rootHash()).isEqualTo(Snapshot.EMPTY.rootHash());
-        assertThatThrownBy(() -> ProvenRows.parse(new byte[] {Node.LEAF, (byte) 0x80, 0, 0}))
+        assertThat(ProvenRows.parse(new byte[] {Subtree.LEAF, 0, 0}).rootHash()).isEqualTo(Snapshot.EMPTY.rootHash());
+        assertThatThrownBy(() -> ProvenRows.parse(new byte[] {Subtree.LEAF, (byte) 0x80, 0, 0}))
                 .isInstanceOf(MalformedException.class)
                 .hasMessageContaining("canonical");
     }
@@ -97,7 +97,7 @@ class ProofTest {
     void refusesEndlessNesting() {
         Encoder nested = new Encoder();
         for (int depth = 0; depth < 100_000; depth++) {
-            nested.u8(Node.INNER).u8(0).u8(0);
+            nested.u8(Subtree.INNER).u8(0).u8(0);
         }
         assertThatThrownBy(() -> ProvenRows.parse(nested.toBytes()))
                 .isInstanceOf(MalformedException.class)

@@ -221,14 +221,14 @@ class TreeTest {
         return 20_000.0 / leaves(draft.commit().root);
     }
 
-    private static int leaves(Node node) {
+    private static int leaves(Subtree node) {
         return node instanceof Inner inner
                 ? Arrays.stream(inner.children).mapToInt(TreeTest::leaves).sum()
                 : 1;
     }
 
     /** Also asserts that all leaves share it. */
-    private static int leafDepth(Node node) {
+    private static int leafDepth(Subtree node) {
         if (!(node instanceof Inner inner)) {
             return 0;
         }

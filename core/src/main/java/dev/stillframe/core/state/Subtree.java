@@ -9,10 +9,10 @@ import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A subtree. Until it is hashed it belongs to one draft, which may change it. From then on its contents never change, and any
- * number of snapshots and threads share it.
+ * A node of the tree, with all below it. Until it is hashed it belongs to one draft, which may change it. From then on its
+ * contents never change, and any number of snapshots and threads share it.
  */
-abstract sealed class Node permits Leaf, Inner, Pruned {
+abstract sealed class Subtree permits Leaf, Inner, Pruned {
     // The tags that start a node in hashes, chunks and proofs.
     static final int LEAF = 1;
     static final int INNER = 2;
@@ -27,7 +27,7 @@ abstract sealed class Node permits Leaf, Inner, Pruned {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     /** The halves of an overfull node. Keys from {@code separator} up belong to {@code right}. */
-    record Split(Node left, byte[] separator, Node right) {}
+    record Split(Subtree left, byte[] separator, Subtree right) {}
 
     final byte[] page;
 
@@ -40,7 +40,7 @@ abstract sealed class Node permits Leaf, Inner, Pruned {
     private long hash2;
     private long hash3;
 
-    Node(byte[] page) {
+    Subtree(byte[] page) {
         this.page = page;
     }
 
@@ -54,7 +54,7 @@ abstract sealed class Node permits Leaf, Inner, Pruned {
     abstract Split split(byte[] key);
 
     /** One node with the contents of this and of its right sibling. */
-    abstract Node merge(byte[] separator, Node right);
+    abstract Subtree merge(byte[] separator, Subtree right);
 
     final boolean isHashed() {
         return bytes != 0;
@@ -94,7 +94,7 @@ abstract sealed class Node permits Leaf, Inner, Pruned {
     }
 
     final Leaf leafFor(byte[] key) {
-        Node node = this;
+        Subtree node = this;
         while (node instanceof Inner inner) {
             node = inner.childFor(key);
         }

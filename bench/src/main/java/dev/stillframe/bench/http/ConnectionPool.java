@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's pool of connections to one server. The pool grows a step ahead of the demand. */
-final class Node {
+final class ConnectionPool {
     /** Opening costs both ends far more than a request, so a stall must not set off a storm of it. */
     private static final int MAX_OPENING = 8;
 
@@ -28,7 +28,7 @@ final class Node {
     private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
     private int opening;
 
-    Node(Fleet fleet, URI url, String headers, Standing standing) {
+    ConnectionPool(Fleet fleet, URI url, String headers, Standing standing) {
         this.fleet = fleet;
         this.standing = standing;
         address = Target.address(url);
