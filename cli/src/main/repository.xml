@@ -37,6 +37,18 @@
       <destName>stillframe-testkit-${published.version}.pom</destName>
       <filtered>true</filtered>
     </file>
+    <file>
+      <source>src/main/published/cluster.pom</source>
+      <outputDirectory>repository/dev/stillframe/stillframe-cluster/${published.version}</outputDirectory>
+      <destName>stillframe-cluster-${published.version}.pom</destName>
+      <filtered>true</filtered>
+    </file>
+    <file>
+      <source>src/main/published/verifier.pom</source>
+      <outputDirectory>repository/dev/stillframe/stillframe-verifier/${published.version}</outputDirectory>
+      <destName>stillframe-verifier-${published.version}.pom</destName>
+      <filtered>true</filtered>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>
@@ -50,6 +62,8 @@
         <include>dev.stillframe:stillframe-core</include>
         <include>dev.stillframe:stillframe-simulator</include>
         <include>dev.stillframe:stillframe-testkit</include>
+        <include>dev.stillframe:stillframe-cluster</include>
+        <include>dev.stillframe:stillframe-verifier</include>
       </includes>
     </dependencySet>
   </dependencySets>

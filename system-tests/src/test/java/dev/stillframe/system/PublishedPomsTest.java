@@ -15,7 +15,7 @@ class PublishedPomsTest {
             Pattern.compile("(?s)<dependency>.*?<artifactId>(.*?)</artifactId>(.*?)</dependency>");
 
     @ParameterizedTest
-    @ValueSource(strings = {"api", "core", "client", "testkit"})
+    @ValueSource(strings = {"api", "core", "client", "testkit", "cluster", "verifier"})
     void aPublishedPomNamesWhatItsModuleNeeds(String module) throws IOException {
         assertThat(dependencies("cli/src/main/published/" + module + ".pom"))
                 .containsExactlyInAnyOrderElementsOf(dependencies(module + "/pom.xml"));
