@@ -59,11 +59,17 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
                 lines.add("  services: " + placed);
             }
             for (NodeStatus replica : replicas) {
-                replica.warnings()
+                remarksOn(replica)
                         .forEach(warning -> lines.add("  " + replica.member().id() + ": " + warning));
             }
         }
         return String.join("\n", lines);
+    }
+
+    private static List<String> remarksOn(NodeStatus node) {
+        return node.isReady() || !node.warnings().isEmpty()
+                ? node.warnings()
+                : List.of("not ready yet: it is loading the applications, or catching up with the cluster");
     }
 
     private String row(NodeStatus node) {

@@ -1,0 +1,31 @@
+package dev.stillframe.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.ClusterPlan;
+import dev.stillframe.cluster.NodeStatus;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StatusReportTest {
+    @Test
+    void aDegradedGroupNamesTheReplicaThatIsNotReady(@TempDir Path dir) {
+        ClusterConfig config = ClusterPlan.loopback(1, 3, 7000).create(dir).config();
+        List<NodeStatus> nodes = config.members().stream()
+                .map(member -> new NodeStatus(
+                        member,
+                        JsonNodeFactory.instance
+                                .objectNode()
+                                .put("role", member.node() == 0 ? "leader" : "follower")
+                                .put("ready", member.node() != 1)))
+                .toList();
+
+        assertThat(new StatusReport(config, nodes).text())
+                .contains("g0: degraded", "g0-r1: not ready yet")
+                .doesNotContain("g0-r0:", "g0-r2:");
+    }
+}
