@@ -90,7 +90,7 @@ final class NodeLoop {
                 transport,
                 address(self, self.httpPort()),
                 tls,
-                HttpServer.Capacity.of(heapBytes, AdminRoutes.MAX_JAR_BYTES, replica.memory()::httpBytes),
+                HttpServer.Capacity.of(heapBytes, replica.memory()::httpBytes),
                 new Routes(config, guard, access, reports, admin));
         var keys = new KeyWatcher(folder.clusterFile(), access::replaceKeys);
         checkKeys = () -> aside.execute(keys);

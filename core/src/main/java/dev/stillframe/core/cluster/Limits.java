@@ -7,6 +7,8 @@ public final class Limits {
     public static final Limits DEFAULTS = new Limits(
             Arrays.stream(Limit.values()).mapToLong(Limit::defaultValue).toArray());
 
+    public static final int MAX_JAR_BYTES = 16 << 20;
+
     private final long[] values;
 
     private Limits(long[] values) {

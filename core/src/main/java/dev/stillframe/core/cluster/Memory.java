@@ -1,5 +1,6 @@
 package dev.stillframe.core.cluster;
 
+import dev.stillframe.core.wire.HeapBytes;
 import java.util.stream.Stream;
 
 /**
@@ -20,11 +21,13 @@ public final class Memory {
     private static final int SMALL_PERCENT_OF_ROOM = 15;
     private static final int HTTP_PERCENT_OF_ROOM = 25;
 
-    /** Enough to read or write the largest value, and to receive the largest jar. */
+    /** Enough to read or write the largest value. */
     private static final long LEAST_LARGE_BYTES = 16 << 20;
 
     private static final long LEAST_SMALL_BYTES = 3 << 20;
-    private static final long LEAST_HTTP_BYTES = 19 << 20;
+
+    /** Enough to receive the largest jar, beside small calls. */
+    private static final long LEAST_HTTP_BYTES = HeapBytes.of(Limits.MAX_JAR_BYTES) + (1 << 20);
 
     private static final long SMALL_CALL_BYTES = 256 << 10;
 
@@ -42,12 +45,14 @@ public final class Memory {
     }
 
     private final long besideStateBytes;
+    private final long mostHttpBytes;
     private final long[] held = new long[Holder.values().length];
     private long heldBytes;
     private long roomBytes;
 
     public Memory(Settings settings) {
         besideStateBytes = settings.heapBytes() - standingBytes(settings);
+        mostHttpBytes = Math.max(LEAST_HTTP_BYTES, settings.heapBytes() / 8);
         roomBytes = besideStateBytes;
     }
 
@@ -119,7 +124,7 @@ public final class Memory {
 
     /** For clients' bodies and replies. It is apart, so that a client that stalls keeps out no call. */
     public long httpBytes() {
-        return partOfRoom(HTTP_PERCENT_OF_ROOM, LEAST_HTTP_BYTES);
+        return Math.min(partOfRoom(HTTP_PERCENT_OF_ROOM, LEAST_HTTP_BYTES), mostHttpBytes);
     }
 
     private long pinnedBytes() {

@@ -1,5 +1,7 @@
 package dev.stillframe.core.sandbox;
 
+import static dev.stillframe.core.cluster.Limits.MAX_JAR_BYTES;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,7 +13,6 @@ import java.util.zip.ZipInputStream;
 
 /** Unpacks a jar's class files, in bounded time and memory whatever the jar claims. */
 final class JarReader {
-    static final int MAX_JAR_BYTES = 16 << 20;
     static final int MAX_UNPACKED_BYTES = 48 << 20;
     static final int MAX_ENTRIES = 20_000;
 

@@ -3,6 +3,7 @@ package dev.stillframe.core.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.cluster.Memory.Holder;
+import dev.stillframe.core.wire.HeapBytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -52,6 +53,16 @@ class MemoryTest {
 
         memory.stateTakes(400 * MIB);
         assertThat(memory.hasRoom(200 * MIB)).isFalse();
+    }
+
+    @Test
+    void clientsGetAnEighthOfTheHeapAtMostAndAlwaysRoomForAJar() {
+        Settings settings = lastOf(3, 4096 * MIB);
+        Memory memory = new Memory(settings);
+        assertThat(memory.httpBytes()).isEqualTo(settings.heapBytes() / 8);
+
+        memory.stateTakes(settings.heapBytes());
+        assertThat(memory.httpBytes()).isBetween(HeapBytes.of(Limits.MAX_JAR_BYTES) + 1, 20 * MIB);
     }
 
     @Test

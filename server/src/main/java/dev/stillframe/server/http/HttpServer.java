@@ -36,11 +36,8 @@ public final class HttpServer {
 
     /** How much a server takes on. {@code roomBytes} gives what the node can spare at the moment. */
     public record Capacity(int connections, LongSupplier roomBytes) {
-        public static Capacity of(long heapBytes, long largestBodyBytes, LongSupplier roomBytes) {
-            long leastBytes = HeapBytes.of(largestBodyBytes) + (1 << 20);
-            return new Capacity(
-                    Math.clamp(heapBytes / CONNECTION_BYTES, 256, 16_384),
-                    () -> Math.max(leastBytes, Math.min(heapBytes / 8, roomBytes.getAsLong())));
+        public static Capacity of(long heapBytes, LongSupplier roomBytes) {
+            return new Capacity(Math.clamp(heapBytes / CONNECTION_BYTES, 256, 16_384), roomBytes);
         }
 
         long bufferedBytes() {

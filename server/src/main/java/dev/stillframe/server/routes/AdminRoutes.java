@@ -8,6 +8,7 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.catalog.Release;
+import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
 import io.netty.handler.codec.http.HttpRequest;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The paths under {@code /v1/admin/}. {@link Routes} has checked the key. */
 public final class AdminRoutes {
-    public static final int MAX_JAR_BYTES = 16 << 20;
-
     private static final int LOG_PAGE_BYTES = 1 << 20;
 
     private final ReplicaGuard replica;
@@ -62,8 +61,8 @@ public final class AdminRoutes {
     private Route deploy(HttpRequest head) {
         int spread = (int) parameter(head, "spread", 1, Release.MAX_SPREAD);
         return new Route(
-                MAX_JAR_BYTES,
-                "16 MiB for a jar",
+                Limits.MAX_JAR_BYTES,
+                (Limits.MAX_JAR_BYTES >> 20) + " MiB for a jar",
                 (jar, done) -> replica.run(it -> it.deploy(jar, spread, response -> done.accept(Reply.of(response)))));
     }
 

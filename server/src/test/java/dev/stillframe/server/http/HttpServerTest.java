@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.core.call.Code;
+import dev.stillframe.core.wire.HeapBytes;
 import dev.stillframe.server.net.Polling;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
@@ -20,7 +21,6 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -31,9 +31,8 @@ import org.junit.jupiter.api.Test;
 class HttpServerTest {
     private static final int MAX_BODY_BYTES = 1 << 20;
 
-    /** The buffers of the smallest heap, which have room for one body of the largest size and not for two. */
-    private static final HttpServer.Capacity CAPACITY = new HttpServer.Capacity(
-            8, HttpServer.Capacity.of(0, MAX_BODY_BYTES, () -> 0).roomBytes());
+    /** Room for one body of the largest size, and not for two. */
+    private static final HttpServer.Capacity CAPACITY = new HttpServer.Capacity(8, () -> HeapBytes.of(MAX_BODY_BYTES) + (1 << 20));
 
     private final Transport transport = new Transport();
     private final InetSocketAddress address =
@@ -41,16 +40,6 @@ class HttpServerTest {
     private final HttpServer server = new HttpServer(transport, address, new Tls.Off(), CAPACITY, this::route);
     private final List<Runnable> held = new ArrayList<>();
     private int echoes;
-
-    @Test
-    void capacityFollowsWhatTheNodeCanSpare() {
-        var spareBytes = new AtomicLong(1L << 30);
-        var capacity = HttpServer.Capacity.of(1L << 30, MAX_BODY_BYTES, spareBytes::get);
-        assertThat(capacity.bufferedBytes()).isEqualTo(128 << 20);
-
-        spareBytes.set(30 << 20);
-        assertThat(capacity.bufferedBytes()).isEqualTo(30 << 20);
-    }
 
     private Route route(HttpRequest head) {
         return new Route(
