@@ -5,7 +5,8 @@ import { Decimal } from "./decimal.js";
 /** Starts the strings that stand in for those. It never leaves this process, so no data can pass for one. */
 const MARK = randomUUID();
 const MARKED = new RegExp(`"${MARK}([^"]+)"`, "g");
-const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+/** A string ends at a quote after whole pairs of backslashes. A group for each escape would overflow V8's stack. */
+const STRING_OR_NUMBER = /".*?(?<!\\)(?:\\\\)*"|-?\d[\d.eE+-]*/gs;
 const INTEGER = /^-?\d+$/;
 /** Up to 15 digits, or one of the least doubles, which Java prints with a digit more than JavaScript does. */
 const ALWAYS_FITS = /^-?([\d.]{1,15}|\d\.\dE-32[2-4])$/;

@@ -47,7 +47,7 @@ export class Transport {
     if (authority !== undefined && !String(authority).includes("CERTIFICATE-----")) {
       throw new RangeError("the authority must be the text of ca.pem, and this holds no certificate");
     }
-    this.#secure = new https.Agent({ keepAlive: true, ca: authority });
+    this.#secure = new https.Agent({ keepAlive: true, ca: authority, rejectUnauthorized: true });
   }
 
   post(url: URL, headers: Record<string, string>, body: string, waitMs: number): Promise<Attempt> {

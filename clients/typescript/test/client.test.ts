@@ -160,6 +160,10 @@ test("sends its key only to a node that the authority vouches for", async (t) =>
   const options = { nodes: [node.url], key: "secret\n" };
 
   await assert.rejects(new StillframeClient(options).update("cell-0", "put", null, BRIEF), NOT_SENT);
+  // Left to itself, Node checks nothing while this is set, as it may be for the sake of some other server.
+  process.env.NODE_TLS_REJECT_UNAUTHORIZED = "0";
+  t.after(() => delete process.env.NODE_TLS_REJECT_UNAUTHORIZED);
+  await assert.rejects(new StillframeClient(options).update("cell-0", "put", null, BRIEF), NOT_SENT);
   const client = new StillframeClient({ ...options, authority });
   await client.read("cell-0", "get");
   await client.read("cell-0", "get");

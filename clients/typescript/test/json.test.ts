@@ -39,3 +39,13 @@ test("maps, sets and numbers that JSON lacks are sent in the cluster's forms", (
   assert.equal(stringify(new Map([["a", new Map([[7, true]])]])), '{"a":{"7":true}}');
   assert.equal(stringify(new Map([[{ id: 1 }, "x"]])), '[{"key":{"id":1},"value":"x"}]');
 });
+
+test("reads a string with millions of escapes, and the number after it", () => {
+  for (const escaped of ["\n", "\\", '"', '\\"1']) {
+    const text = escaped.repeat(5_000_000);
+    const [read, number] = parse(`[${JSON.stringify(text)},9007199254740993]`) as [string, bigint];
+
+    assert.ok(read === text);
+    assert.equal(number, 9007199254740993n);
+  }
+});
