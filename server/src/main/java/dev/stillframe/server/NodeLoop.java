@@ -73,6 +73,7 @@ final class NodeLoop {
                 new RosterFile(folder, disk).load(),
                 self.node(),
                 secret,
+                heapBytes,
                 transport,
                 tls,
                 threads("resolver", 4),

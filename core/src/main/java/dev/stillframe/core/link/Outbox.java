@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Outbox {
     private static final int KEPT_BUFFER_BYTES = 64 << 10;
-    private static final int FULL_BATCH_BYTES = 4 << 20;
+
+    /** A batch of this size leaves at once. Every peer may have one open, and nothing else bounds their sum. */
+    private static final int FULL_BATCH_BYTES = 256 << 10;
 
     private final Host host;
     private final int self;

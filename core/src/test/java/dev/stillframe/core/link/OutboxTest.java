@@ -8,6 +8,7 @@ import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.metrics.Counters;
 import dev.stillframe.core.time.Hello;
 import dev.stillframe.core.wire.Decoder;
+import dev.stillframe.core.wire.Encoder;
 import org.junit.jupiter.api.Test;
 
 class OutboxTest {
@@ -22,5 +23,19 @@ class OutboxTest {
         clock = 42;
 
         assertThat(new Decoder(outbox.pollOwn()).i64()).isEqualTo(42);
+    }
+
+    /** Otherwise a turn that answers every peer with large rows would hold all those answers at once. */
+    @Test
+    void aLargeBatchDoesNotWaitForTheEndOfTheTurn() {
+        Settings settings = new Settings(new Topology(1, 3), 0, Limits.DEFAULTS, new byte[32], new byte[32], 1 << 20);
+        Outbox outbox = new Outbox(settings, null, () -> 1, () -> clock, () -> 0, new Counters());
+
+        outbox.send(0, Tag.FETCHED, new Encoder().raw(new byte[100_000]));
+        assertThat(outbox.isOpen(0)).isTrue();
+
+        outbox.send(0, Tag.FETCHED, new Encoder().raw(new byte[200_000]));
+        assertThat(outbox.isOpen(0)).isFalse();
+        assertThat(outbox.pollOwn()).hasSizeGreaterThan(300_000);
     }
 }

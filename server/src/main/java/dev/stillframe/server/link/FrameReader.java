@@ -13,39 +13,82 @@ final class FrameReader {
         /** Asked anew for each frame, before anything is allocated for it. */
         int maxFrameBytes();
 
+        /** Whether the next frame has to share the room of {@link Arrivals}, and is dropped if there is none. */
+        boolean mayLoseFrame();
+
         /** The array is only lent. */
         void frame(byte[] bytes, int length);
     }
 
     private final byte[] scratch;
+    private final Arrivals arrivals;
     private int headerBytes;
     private int length;
-    private byte @Nullable [] partial;
     private int filled;
 
+    /** Whether the frame's array has been chosen. If {@link #frame} is null even so, its bytes are passed over. */
+    private boolean begun;
+
+    private byte @Nullable [] frame;
+    private int quietSweeps;
+
     /** {@code scratch} holds frames that arrive whole, so all of a thread's readers can share it. */
-    FrameReader(byte[] scratch) {
+    FrameReader(byte[] scratch, Arrivals arrivals) {
         this.scratch = scratch;
+        this.arrivals = arrivals;
     }
 
     void read(ByteBuf in, Sink sink) {
+        quietSweeps = 0;
         while (readHeader(in, sink)) {
-            byte[] frame = partial;
-            if (frame == null) {
-                frame = length <= Math.min(in.readableBytes(), scratch.length) ? scratch : new byte[length];
+            if (!begun) {
+                begun = true;
+                frame = allocate(in, sink);
             }
+            byte[] bytes = frame;
             int count = Math.min(length - filled, in.readableBytes());
-            in.readBytes(frame, filled, count);
+            if (bytes == null) {
+                in.skipBytes(count);
+            } else {
+                in.readBytes(bytes, filled, count);
+            }
             filled += count;
             if (filled < length) {
-                partial = frame;
                 return;
             }
-            partial = null;
+            abandon();
+            begun = false;
             headerBytes = 0;
             filled = 0;
-            sink.frame(frame, length);
+            if (bytes != null) {
+                sink.frame(bytes, length);
+            }
         }
+    }
+
+    /** Lets go of the frame that is arriving, and will pass over the rest of it. */
+    void abandon() {
+        frame = null;
+        if (length > Arrivals.SMALL_BYTES) {
+            arrivals.release(this);
+        }
+    }
+
+    void sweep() {
+        quietSweeps++;
+    }
+
+    /** Whether nothing came between the last two sweeps, or since. */
+    boolean isStalled() {
+        return quietSweeps > 1;
+    }
+
+    private byte @Nullable [] allocate(ByteBuf in, Sink sink) {
+        if (length <= Math.min(in.readableBytes(), scratch.length)) {
+            return scratch;
+        }
+        boolean counted = length > Arrivals.SMALL_BYTES && sink.mayLoseFrame();
+        return !counted || arrivals.admit(this, length) ? new byte[length] : null;
     }
 
     private boolean readHeader(ByteBuf in, Sink sink) {

@@ -33,7 +33,11 @@ final class Handshake {
     private static final String HMAC = "HmacSHA256";
 
     /** What all of a node's handshakes share. */
-    record Identity(Topology topology, int self, byte[] clusterSecret, SecureRandom random) {}
+    record Identity(Topology topology, int self, byte[] clusterSecret, SecureRandom random) {
+        boolean isSibling(int node) {
+            return topology.groupOf(node) == topology.groupOf(self);
+        }
+    }
 
     private enum Awaiting {
         HELLO,
@@ -64,6 +68,10 @@ final class Handshake {
 
     boolean isDone() {
         return awaiting == Awaiting.NOTHING;
+    }
+
+    boolean isWithSibling() {
+        return identity.isSibling(peer);
     }
 
     /** Only a claim, until the handshake is done. */

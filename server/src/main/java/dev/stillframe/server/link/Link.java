@@ -113,6 +113,7 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
     void close(@Nullable Throwable failure) {
         if (!closed) {
             closed = true;
+            reader.abandon();
             channel.close();
             listener.closed(this, failure);
         }
@@ -150,6 +151,12 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
     @Override
     public int maxFrameBytes() {
         return handshake.isDone() ? MAX_BATCH_BYTES : Handshake.MAX_FRAME_BYTES;
+    }
+
+    /** A group has few links of its own, and what other groups send must not cost it its appends. */
+    @Override
+    public boolean mayLoseFrame() {
+        return !closed && !noticeFollows && !handshake.isWithSibling();
     }
 
     @Override

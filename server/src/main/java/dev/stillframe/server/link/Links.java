@@ -38,7 +38,8 @@ public final class Links {
     private final Tls tls;
     private final Executor resolver;
     private final Inbox inbox;
-    private final long maxBacklogBytes = Math.max(Runtime.getRuntime().maxMemory() / 8, 32 << 20);
+    private final long maxBacklogBytes;
+    private final Arrivals arrivals;
     private final byte[] scratch = new byte[SCRATCH_BYTES];
     private final Peer[] peers;
 
@@ -54,6 +55,7 @@ public final class Links {
             Membership membership,
             int self,
             byte[] secret,
+            long heapBytes,
             Transport transport,
             Tls tls,
             Executor resolver,
@@ -64,6 +66,8 @@ public final class Links {
         this.tls = tls;
         this.resolver = resolver;
         this.inbox = inbox;
+        this.maxBacklogBytes = Math.max(heapBytes / 8, 32 << 20);
+        this.arrivals = new Arrivals(heapBytes);
         this.peers = new Peer[membership.topology().nodes()];
         Arrays.setAll(peers, node -> new Peer(self < node));
     }
@@ -80,7 +84,7 @@ public final class Links {
         Peer peer = peers[node];
         Link link = peer.link();
         peer.used();
-        if ((link != null && link.isFull()) || (peer.backlogBytes() > 0 && backlogBytes() > maxBacklogBytes)) {
+        if ((link != null && link.isFull()) || !hasRoom(node, length)) {
             droppedBatches++;
         } else if (link != null) {
             link.send(batch, length);
@@ -90,6 +94,17 @@ public final class Links {
                 transport.loop().schedule(() -> resolve(node), peer.beginDialling(), TimeUnit.NANOSECONDS);
             }
         }
+    }
+
+    /**
+     * What waits for a socket is in direct memory, which the JVM limits to the size of the heap. A peer that keeps up has
+     * a second share, so that those that stall cannot shut it out.
+     */
+    private boolean hasRoom(int node, int length) {
+        if (peers[node].backlogBytes() > 0) {
+            return backlogBytes() <= maxBacklogBytes;
+        }
+        return length <= Arrivals.SMALL_BYTES || identity.isSibling(node) || backlogBytes() <= 2 * maxBacklogBytes;
     }
 
     /** Cuts off the machines that a roster replaces. */
@@ -107,6 +122,7 @@ public final class Links {
     /** Call this once a second. */
     public void sweep() {
         complaints = 0;
+        arrivals.sweep();
         for (Peer peer : peers) {
             peer.sweep();
         }
@@ -118,8 +134,10 @@ public final class Links {
                 Arrays.stream(peers).filter(peer -> peer.link() != null).count(),
                 "link_backlog_bytes",
                 backlogBytes(),
+                "link_arriving_bytes",
+                arrivals.heldBytes(),
                 "link_batches_dropped",
-                droppedBatches,
+                droppedBatches + arrivals.droppedBatches(),
                 "links_refused",
                 refusedLinks);
     }
@@ -168,7 +186,7 @@ public final class Links {
 
     private Link attach(Channel channel, Handshake handshake, Link.Listener listener) {
         transport.limitSilence(channel, MAX_SILENCE_MS);
-        var link = new Link(channel, handshake, new FrameReader(scratch), listener);
+        var link = new Link(channel, handshake, new FrameReader(scratch, arrivals), listener);
         channel.pipeline().addLast(link);
         return link;
     }

@@ -32,7 +32,8 @@ class HttpServerTest {
     private static final int MAX_BODY_BYTES = 1 << 20;
 
     /** Room for one body of the largest size, and not for two. */
-    private static final HttpServer.Capacity CAPACITY = new HttpServer.Capacity(8, () -> HeapBytes.of(MAX_BODY_BYTES) + (1 << 20));
+    private static final HttpServer.Capacity CAPACITY =
+            new HttpServer.Capacity(8, () -> HeapBytes.of(MAX_BODY_BYTES) + (1 << 20));
 
     private final Transport transport = new Transport();
     private final InetSocketAddress address =

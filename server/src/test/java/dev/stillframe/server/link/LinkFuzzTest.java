@@ -147,7 +147,7 @@ class LinkFuzzTest {
         boolean established;
 
         End(Handshake handshake) {
-            link = new Link(channel, handshake, new FrameReader(new byte[100]), this);
+            link = new Link(channel, handshake, new FrameReader(new byte[100], new Arrivals(0)), this);
             channel.pipeline().addLast(link).fireChannelActive();
         }
 

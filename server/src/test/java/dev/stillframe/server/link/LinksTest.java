@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,15 +31,7 @@ class LinksTest {
 
     private final Transport transport = new Transport();
     private final int port = FreePorts.find(2);
-    private final ClusterConfig config = new ClusterConfig(
-            new Topology(1, 2),
-            false,
-            Limits.DEFAULTS,
-            IntStream.range(0, 2)
-                    .mapToObj(node ->
-                            new Member(node, "g0-r" + node, "127.0.0.1", 1, port + node, null, new byte[32], List.of()))
-                    .toList(),
-            List.of());
+    private final ClusterConfig config = configOf(new Topology(1, 2));
     private final Side a = new Side(0);
     private final Side b = new Side(1);
 
@@ -136,6 +129,22 @@ class LinksTest {
     }
 
     @Test
+    void soDoManyPeersThatAreEachSentOneLargeBatch() {
+        Links links = linksOf(configOf(new Topology(16, 3)), 0, _ -> {}, a);
+        byte[] batch = new byte[4 << 20];
+
+        IntStream.range(3, 47).forEach(node -> links.send(node, batch, batch.length));
+        assertThat(links.gauges().get("link_backlog_bytes")).isBetween(64L << 20, 68L << 20);
+
+        long dropped = links.gauges().get("link_batches_dropped");
+        links.send(1, batch, batch.length);
+        links.send(47, batch, 100);
+        assertThat(links.gauges().get("link_batches_dropped"))
+                .as("a sibling's batch, and a small one, still go")
+                .isEqualTo(dropped);
+    }
+
+    @Test
     void delayedBatchesKeepTheirOrderAndDroppedOnesNeverCome() {
         var faulty = new FaultyInbox(config, transport.loop(), b);
 
@@ -151,6 +160,33 @@ class LinksTest {
         assertThat(b.batches).containsExactly(new byte[] {2}, new byte[] {3});
     }
 
+    private ClusterConfig configOf(Topology topology) {
+        List<Member> members = IntStream.range(0, topology.nodes())
+                .mapToObj(node -> new Member(
+                        node,
+                        "g" + topology.groupOf(node) + "-r" + topology.replicaOf(node),
+                        "127.0.0.1",
+                        1,
+                        port + node % 2,
+                        null,
+                        new byte[32],
+                        List.of()))
+                .toList();
+        return new ClusterConfig(topology, false, Limits.DEFAULTS, members, List.of());
+    }
+
+    private Links linksOf(ClusterConfig cluster, int self, Executor resolver, Inbox inbox) {
+        return new Links(
+                new Membership(cluster, _ -> {}),
+                self,
+                new byte[32],
+                256 << 20,
+                transport,
+                new Tls.Off(),
+                resolver,
+                inbox);
+    }
+
     private void until(BooleanSupplier condition) {
         Polling.until(transport, condition);
     }
@@ -163,8 +199,7 @@ class LinksTest {
 
         Side(int self) {
             this.self = self;
-            this.links = new Links(
-                    new Membership(config, _ -> {}), self, new byte[32], transport, new Tls.Off(), Runnable::run, this);
+            this.links = linksOf(config, self, Runnable::run, this);
         }
 
         void listen() {
