@@ -18,6 +18,7 @@ import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.chain.Question;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.codec.Codec;
@@ -47,6 +48,7 @@ final class UpdateRun extends Run implements Update {
     private final Topology topology;
     private final Limits limits;
     private final long mostAddedBytes;
+    private final long mostJsonBytes;
     private @Nullable Failure refusal;
     private boolean unanswered;
     private long asked;
@@ -63,6 +65,7 @@ final class UpdateRun extends Run implements Update {
         this.mostAddedBytes = Math.max(
                 settings.heapShareBytes(Limit.WRITE_HEAP_PERCENT),
                 2 * (limits.get(Limit.VALUE_BYTES) + StateKeys.MAX_BYTES));
+        this.mostJsonBytes = Math.max(Memory.mostAnswerBytes(settings), 2 * limits.get(Limit.VALUE_BYTES));
     }
 
     Execution run() {
@@ -201,9 +204,15 @@ final class UpdateRun extends Run implements Update {
 
     private byte[] encodeResult(@Nullable Object value) {
         byte[] bytes = encode(method.result(), value);
-        return task.forClient() && refusal == null
-                ? Json.value(out -> method.result().writeJson(value, out))
-                : bytes;
+        if (!task.forClient() || refusal != null) {
+            return bytes;
+        }
+        byte[] json = Json.valueWithin(mostJsonBytes, out -> method.result().writeJson(value, out));
+        if (json == null) {
+            refusal = Json.tooLong(path(), mostJsonBytes);
+            return bytes;
+        }
+        return json;
     }
 
     private byte[] encode(Codec codec, @Nullable Object value) {

@@ -90,11 +90,16 @@ public final class Chain {
     /** The answer's body: the result as JSON, then the other fields. */
     public byte[] toJson(Json.Writer fields) throws Refusal {
         Call first = first();
-        return first.convertResult(codec -> Json.object(out -> {
+        long mostBytes = chains.footprint().answerBytes();
+        byte[] json = first.convertResult(codec -> Json.objectWithin(mostBytes, out -> {
             out.writeFieldName("result");
             codec.writeJson(first.value, out);
             fields.write(out);
         }));
+        if (json == null) {
+            throw new Refusal(Json.tooLong(first.path(), mostBytes));
+        }
+        return json;
     }
 
     public void writeTrace(@Nullable String traceparent, JsonGenerator out) throws IOException {
@@ -235,7 +240,7 @@ public final class Chain {
         if (chains.footprint().grow(heldBytes, bytes)) {
             heldBytes += bytes;
         } else {
-            refuse(chains.footprint().full(call.path()));
+            refuse(chains.footprint().full(call.path(), heldBytes + bytes));
         }
         return isRunning();
     }

@@ -34,12 +34,23 @@ final class Footprint {
         count(bytes - ownBytes);
     }
 
+    long answerBytes() {
+        return memory.answerBytes();
+    }
+
     private void count(long total) {
         bytes = total;
         memory.holds(Memory.Holder.CHAINS, total);
     }
 
-    Failure full(String path) {
+    /** Why a chain could not grow to {@code wantedBytes}. To wait helps none that outgrows the share by itself. */
+    Failure full(String path, long wantedBytes) {
+        if (wantedBytes > shareBytes) {
+            return new Failure(
+                    Code.OVER_BUDGET,
+                    path + " alone needs more than the " + (shareBytes >> 20)
+                            + " MiB that this node's reads may hold: read less at a time, or give the nodes a larger heap");
+        }
         return new Failure(
                 Code.OVERLOADED,
                 "this node has no memory for " + path + ": its reads may hold " + (shareBytes >> 20)

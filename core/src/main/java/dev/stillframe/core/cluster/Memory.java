@@ -29,6 +29,9 @@ public final class Memory {
     /** Enough to receive the largest jar, beside small calls. */
     private static final long LEAST_HTTP_BYTES = HeapBytes.of(Limits.MAX_JAR_BYTES) + (1 << 20);
 
+    /** An answer may have to cross a link with its proof, and the largest batch is 64 MiB. */
+    private static final long MOST_ANSWER_BYTES = 48 << 20;
+
     private static final long SMALL_CALL_BYTES = 256 << 10;
 
     /** What takes from the room. */
@@ -52,7 +55,7 @@ public final class Memory {
 
     public Memory(Settings settings) {
         besideStateBytes = settings.heapBytes() - standingBytes(settings);
-        mostHttpBytes = Math.max(LEAST_HTTP_BYTES, settings.heapBytes() / 8);
+        mostHttpBytes = mostHttpBytes(settings);
         roomBytes = besideStateBytes;
     }
 
@@ -125,6 +128,25 @@ public final class Memory {
     /** For clients' bodies and replies. It is apart, so that a client that stalls keeps out no call. */
     public long httpBytes() {
         return Math.min(partOfRoom(HTTP_PERCENT_OF_ROOM, LEAST_HTTP_BYTES), mostHttpBytes);
+    }
+
+    /** The longest JSON that a read may answer with now. */
+    public long answerBytes() {
+        return answerBytes(httpBytes());
+    }
+
+    /** The same beside an empty state. */
+    public static long mostAnswerBytes(Settings settings) {
+        return answerBytes(mostHttpBytes(settings));
+    }
+
+    /** As long as the largest jar, and longer by what the room for HTTP has beyond its least. */
+    private static long answerBytes(long httpBytes) {
+        return Math.min(MOST_ANSWER_BYTES, Limits.MAX_JAR_BYTES + httpBytes - LEAST_HTTP_BYTES);
+    }
+
+    private static long mostHttpBytes(Settings settings) {
+        return Math.max(LEAST_HTTP_BYTES, settings.heapBytes() / 8);
     }
 
     private long pinnedBytes() {

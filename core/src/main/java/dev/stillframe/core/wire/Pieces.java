@@ -19,9 +19,25 @@ public final class Pieces extends OutputStream {
         void read(byte[] into, int offset, int length);
     }
 
+    /** Thrown by a write that would pass the limit. */
+    public static final class TooLong extends RuntimeException {
+        private TooLong() {
+            super(null, null, false, false);
+        }
+    }
+
+    private final long mostBytes;
     private final List<byte[]> full = new ArrayList<>();
     private byte[] last = EMPTY;
     private int filled;
+
+    public Pieces() {
+        this(Long.MAX_VALUE);
+    }
+
+    public Pieces(long mostBytes) {
+        this.mostBytes = mostBytes;
+    }
 
     public void add(Source source, int length) {
         for (int left = length; left > 0; ) {
@@ -53,7 +69,7 @@ public final class Pieces extends OutputStream {
         if (full.isEmpty() && filled == last.length) {
             return last;
         }
-        byte[] all = new byte[Math.toIntExact((long) full.size() * PIECE_BYTES + filled)];
+        byte[] all = new byte[Math.toIntExact(size())];
         for (int i = 0; i < full.size(); i++) {
             System.arraycopy(full.get(i), 0, all, i * PIECE_BYTES, PIECE_BYTES);
         }
@@ -61,8 +77,15 @@ public final class Pieces extends OutputStream {
         return all;
     }
 
+    private long size() {
+        return (long) full.size() * PIECE_BYTES + filled;
+    }
+
     /** Makes room in the last piece, and returns how many of the wanted bytes fit. Only the first piece grows. */
     private int reserve(int wanted) {
+        if (size() + wanted > mostBytes) {
+            throw new TooLong();
+        }
         if (filled == PIECE_BYTES) {
             full.add(last);
             last = new byte[PIECE_BYTES];

@@ -55,6 +55,14 @@ class GreedyCallsTest {
     }
 
     @Test
+    void aReadThatWouldNotFitEvenAloneIsNotWorthRetrying() {
+        Reply alone = stage.read(0, "front.hoard", 20_000_000);
+
+        assertThat(alone.code()).isEqualTo("over_budget");
+        assertThat(alone.message()).contains("16 MiB", "larger heap");
+    }
+
+    @Test
     void largeArgumentsAreTakenAFewAtATime() {
         String text = "'" + "x".repeat(400_000) + "'";
         List<Reply> large = flood(10, _ -> stage.startRead(0, "front.measure", text));

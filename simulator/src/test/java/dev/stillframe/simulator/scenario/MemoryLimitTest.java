@@ -179,7 +179,7 @@ class MemoryLimitTest {
         Stage roomy = new Stage(JAR, 1, Limits.DEFAULTS, 2L << 30, 1);
 
         assertThat(roomy.read(0, "shop.miss", 600_000).message()).contains("allocation_bytes");
-        assertThat(stage.read(0, "shop.miss", 600_000).code()).isEqualTo("overloaded");
+        assertThat(stage.read(0, "shop.miss", 600_000).code()).isEqualTo("over_budget");
         assertThat(stage.update(0, "shop.search", 600_000).message()).contains("allocation_bytes");
     }
 
