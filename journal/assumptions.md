@@ -30,6 +30,30 @@ tests run on 4.2.21. Each fix has a test.
 | A body that is cut short is never taken for whole, and chunks override a length | `HttpObjectDecoder` |
 | Running out of descriptors does not spin the loop | `ServerBootstrap`: it stops accepting for 1 s |
 
+## A second reading
+
+Of `server`, `cluster`, both clients, and the core's log, checkpoints, backups and links, against Temurin 25, Node.js 20.20, and
+the transport and HTTP sources of Netty 4.2.21. No source of its buffers, TLS or epoll was at hand.
+
+| Assumed, and wrong | Found by | What is so |
+|---|---|---|
+| What waits for a socket is bounded by the heap's share for it | A flood, and `Bits.reserveMemory` | Each idle link took one more batch. Those are direct memory, which is capped at the heap's size, and a node halted there. See [the links' buffers](memory-limits.md#the-links-buffers) |
+| A result within `value_bytes` has JSON of about that size | Runs | A record of defaults is one byte, and Jackson sets no limit on output. One read of 145 MB ended a node of 256 MiB. One update of 85 MB halted two nodes of 4 GiB, since no link could carry its reply |
+| Node checks a certificate against the `ca` that it is given | A test | Not under `NODE_TLS_REJECT_UNAUTHORIZED=0`, unless `rejectUnauthorized` is set |
+| A regular expression can match a string of any length | A test | V8 keeps a frame for each repeat of a group, and overflowed between 2.1 and 4 million escapes. That takes a raised `value_bytes` |
+
+| Assumed, and right | Checked against |
+|---|---|
+| A failed write on a void promise reaches `exceptionCaught` | `VoidChannelPromise` |
+| Equal water marks make a link full and free at one size, and `bytesBeforeUnwritable` gives its backlog, less one | `ChannelOutboundBuffer` |
+| `run(0)` would block for ever, and the loop never passes 0. A task that throws is only logged, so the replica's are wrapped | `ManualIoEventLoop` |
+| A 401 reaches the Java client as a response | `AuthenticationFilter` |
+| The Java client drops an idle connection (30 s) long before a node does, and checks the host name | `HttpClientImpl`, `AbstractAsyncSSLConnection` |
+| A request's own timeout ends with the answer's head, so both Java clients time the whole exchange themselves | `MultiExchange` |
+
+The log assumes that a torn write spares the synced bytes beside it. A disk that breaks this looks like one that was rolled
+back, which the rule for returning replicas covers.
+
 ## Floods
 
 One run each, on 8 cores of a busy machine, with one group of 3 and heaps of 256 MiB. One connection pipelines reads of
@@ -59,3 +83,6 @@ Small updates still wait 1 to 4 s at worst under such a flood, so the manual kee
   of that name, or in that place, could be put in another group. Doing it safely needs a record of retired services in the
   state. An empty class does the job, and the refusal loses nothing.
 - **The TypeScript client rounds a `BigDecimal`.** To return text instead would break programs that expect a number.
+- **`stillframe log` prints arguments and messages at any length.** One that is mostly default fields can still swell as a result did.
+- **The demo's page server** passes a Latin-1 idempotency key through the JDK's client, and does not time an answer's body. It serves
+  only the demo's own pages, on loopback.
