@@ -82,20 +82,23 @@ All rows predate the cache of results. To make room for its share, heaps under 5
 ## The links' buffers
 
 Twelve groups of three shared four cores, with heaps of 256 MiB. Each group held eight rows of 1.9 MB, and one was filled to
-its limit. Each flood lasted 15 s. A cell has the number of nodes that ran out, for each run.
+its limit. Each flood lasted 15 s. A cell has the number of nodes that ran out, for each flood that began with a majority up.
 
-| Flood | `3c1e6b9` | Arrivals bounded | And what is sent |
-|---|---|---|---|
-| 60 clients of the full group read two rows of every group | 4 | 0 | 0, 0 |
-| 108 clients of all nodes put rows in the full group | 2 | 0 | 0, 0 |
-| 99 clients of the other nodes read four of its rows | 0 | 1 | 0, 0 |
+| Flood | `3c1e6b9` | Arrivals bounded | And what is sent | And a new leader's commands |
+|---|---|---|---|---|
+| 60 clients of the full group read two rows of every group | 4 | 0 | 0, 0, 0 | 0, 0 |
+| 108 clients of all nodes put rows in the full group | 2 | 0 | 0, 1, 0, 2 | 0, 0, 0, 0, 0, 0 |
+| 99 clients of the other nodes read four of its rows | 0 | 1 | 0, 0 | 0, 0 |
 
-With heaps of 1 GiB, and the same rows, no node of `3c1e6b9` ran out in one run of each. Most calls failed in every run.
+With heaps of 1 GiB, and the same rows, no node of `3c1e6b9` ran out in one run of each. Most calls failed in all but one flood.
 
 A batch took its whole array at its first byte, and 35 links could each be part way through 4 to 8 MB. In the last flood
 the sender ran out of direct memory, with such a batch waiting for most of its peers. Both sides now drop a large batch that finds no room,
 unless it is a sibling's. To stop reading would lose nothing, but seals would wait behind the rows. A batch also leaves at
 256 KiB, not 4 MiB, so that a turn holds few and a dropped one takes few other messages with it.
+
+Leaders change often in these floods. Two heap dumps then showed 64 and 72 MiB of commands that had reached a new leader before it
+could propose, bounded only by their number. They now take from the room.
 
 A read that alone passes the reads' share is now `over_budget`. One that is only too large for what a full state leaves
 is still `overloaded`, since deletes can make room for it.

@@ -39,6 +39,7 @@ public final class Memory {
         CHAINS,
         READ_ARGUMENTS,
         SUBMISSIONS,
+        EARLY_COMMANDS,
         JOBS,
         PROOFS,
         /** What is logged and overwritten while a checkpoint is being saved. */

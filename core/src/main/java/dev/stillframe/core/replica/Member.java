@@ -22,8 +22,6 @@ import dev.stillframe.core.propose.Replies;
 import dev.stillframe.core.submit.Forward;
 import dev.stillframe.core.wire.Encoder;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,9 +29,6 @@ import org.slf4j.LoggerFactory;
 /** A replica's part in its own group: consensus, applying, certifying, and leading when that falls to it. */
 final class Member implements Raft.Events {
     private static final Logger LOG = LoggerFactory.getLogger(Member.class);
-    private static final int MOST_EARLY = 4096;
-
-    private record Early(Route route, Forward forward) {}
 
     final Ledger ledger;
     final Catalogs catalogs;
@@ -44,7 +39,7 @@ final class Member implements Raft.Events {
     final Reporter reporter;
     final ClockSearch clockSearch;
     private final Node node;
-    private final List<Early> early = new ArrayList<>();
+    private final EarlyCommands early;
     private @Nullable Certifier certifier;
     private @Nullable Proposer proposer;
     private Replies replies;
@@ -56,6 +51,7 @@ final class Member implements Raft.Events {
         Checkpoints checkpoints = new Checkpoints(node.host());
         AppliedBlock base = Applier.blockOf(checkpoints.recover());
         this.node = node;
+        this.early = new EarlyCommands(node.memory());
         this.ledger = new Ledger(node.settings(), base);
         this.catalogs = new Catalogs(node, ledger);
         this.leaders = new Leaders(node.topology());
@@ -105,8 +101,8 @@ final class Member implements Raft.Events {
             replies.redirect(route, forward);
         } else if (proposer != null) {
             proposer.receive(route, forward);
-        } else if (early.size() < MOST_EARLY) {
-            early.add(new Early(route, forward));
+        } else {
+            early.offer(route, forward);
         }
     }
 
@@ -125,8 +121,7 @@ final class Member implements Raft.Events {
                     horizon.silences(),
                     applier::append);
             replies = proposer.replies();
-            early.forEach(waiting -> receive(waiting.route(), waiting.forward()));
-            early.clear();
+            early.drainTo(this::receive);
         }
         if (proposer != null) {
             proposer.startReads();
@@ -193,8 +188,7 @@ final class Member implements Raft.Events {
             }
             certifier = null;
             proposer = null;
-            early.forEach(waiting -> replies.redirect(waiting.route(), waiting.forward()));
-            early.clear();
+            early.drainTo(replies::redirect);
         }
         if (certifier == null && raft.isLeader()) {
             ledTerm = raft.term();
