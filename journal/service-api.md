@@ -43,6 +43,7 @@ replay needs no second release, and logs without removals are as they were.
 | Delete them after some time | A silent loss, only later |
 | Fail the messages to a removed service | They would be lost to the fixed version. They have channels of their own, so holding them blocks nothing |
 | Hold messages for a removed handler of a service that stays | They share a channel with other messages, which would wait behind them |
+| Let the receiver's group decide that a message's service was dropped | Built first. It failed new messages while the service was coming back, and a group that a broken deployment never reached did not know the service. Now the sender's group says so with each delivery |
 | Free a dropped service's name | Both ends of each channel count its messages, in groups that change one by one. Back in another group, the service would skip messages or wait for ever |
 
 ## The test kit

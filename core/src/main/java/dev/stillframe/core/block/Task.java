@@ -57,8 +57,7 @@ public record Task(
     public static Task of(Message message, Catalog catalog, Limits limits) throws Refusal {
         Letter letter = message.letter();
         Shard shard = catalog.shard(message.channel().to());
-        ServiceMethod method = shard.method(
-                letter.method(), letter.reply() == null ? ServiceMethod.Kind.UPDATE : ServiceMethod.Kind.CALLBACK);
+        ServiceMethod method = shard.method(letter.method(), letter.kind());
         return Arguments.convert(
                 shard,
                 limits,

@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
-/** A leader's sending of its group's messages, for one term. It sends each again until the receiver has it, and keeps those for a removed service until that is back or dropped. */
+/**
+ * A leader's sending of its group's messages, for one term. It sends each again until the receiver has it, and keeps
+ * those for a removed service until that is back or dropped.
+ */
 public final class Courier {
     private static final int WINDOW_MESSAGES = 1024;
     private static final int SEND_BYTES = 1 << 20;
@@ -119,6 +122,6 @@ public final class Courier {
         progress.sent += rows.size();
         node.send(
                 leaders.node(progress.group),
-                new Deliver(rows.stream().map(Entry::value).toList()));
+                new Deliver(rows.stream().map(Entry::value).toList(), removed != null));
     }
 }

@@ -6,10 +6,14 @@ import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import java.util.List;
 
-/** Certified messages of one channel, for the receiver's leader. Each is an encoded {@link Message}. */
-public record Deliver(List<byte[]> messages) implements LinkMessage {
+/**
+ * Certified messages of one channel, for the receiver's leader. Each is an encoded {@link Message}.
+ *
+ * @param dropped whether their service has been dropped since they were sent
+ */
+public record Deliver(List<byte[]> messages, boolean dropped) implements LinkMessage {
     public static Deliver read(Decoder in) {
-        return new Deliver(in.list(Decoder::bytes));
+        return new Deliver(in.list(Decoder::bytes), in.bool());
     }
 
     @Override
@@ -19,6 +23,6 @@ public record Deliver(List<byte[]> messages) implements LinkMessage {
 
     @Override
     public void write(Encoder out) {
-        out.list(messages, (message, to) -> to.bytes(message));
+        out.list(messages, (message, to) -> to.bytes(message)).bool(dropped);
     }
 }

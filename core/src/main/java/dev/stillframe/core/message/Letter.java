@@ -1,5 +1,6 @@
 package dev.stillframe.core.message;
 
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.call.Result;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
@@ -41,6 +42,11 @@ public record Letter(
         if (reply != null) {
             Result.write(reply, out);
         }
+    }
+
+    /** What its method must be. */
+    public ServiceMethod.Kind kind() {
+        return reply == null ? ServiceMethod.Kind.UPDATE : ServiceMethod.Kind.CALLBACK;
     }
 
     /** The letter that takes an outcome back, or null if none was asked for. */

@@ -32,6 +32,7 @@ final class InboxJob implements Job {
     private final TreeMap<Long, Message> queued = new TreeMap<>();
     private @Nullable Trial trial;
     private @Nullable String missing;
+    private long droppedUpTo;
     private long retryAt;
     private long stuckSince;
 
@@ -51,7 +52,8 @@ final class InboxJob implements Job {
                 .map(reason -> "messages from " + channel.from() + " wait, since " + reason + ": deploy again");
     }
 
-    void add(Message message) {
+    void add(Message message, boolean dropped) {
+        droppedUpTo = Math.max(droppedUpTo, dropped ? message.sequence() : 0);
         queued.put(message.sequence(), message);
         if (queued.size() > MOST_QUEUED) {
             queued.pollLastEntry();
@@ -114,12 +116,21 @@ final class InboxJob implements Job {
         boolean undeployed = failure.code() == Code.NOT_FOUND;
         Leftovers.Service removed = undeployed ? Leftovers.of(cut.run().state()).serviceOf(channel.to()) : null;
         missing = undeployed && removed == null ? failure.message() : null;
-        if (failure.code().isPassing() || (undeployed && (removed == null || !removed.dropped()))) {
+        if (failure.code().isPassing() || (undeployed && !isDropped(message, removed))) {
             retryAt = node.now() + RETRY_MICROS;
             return false;
         }
         add(cut, new Item.Delivery(message, new Inputs(cut.stamp(), null, List.of(), failure)), null);
         return true;
+    }
+
+    /**
+     * The sender's group judges a request, since this one may never have run the service, or be about to run it again. A
+     * reply may come from a group that never knew the service, but is always to a request from before it was removed.
+     */
+    private boolean isDropped(Message message, Leftovers.@Nullable Service removed) {
+        return message.sequence() <= droppedUpTo
+                || (message.letter().reply() != null && removed != null && removed.dropped());
     }
 
     private void add(Cut cut, Item.Delivery delivery, @Nullable Execution execution) {

@@ -151,7 +151,7 @@ public final class Proposer {
                         jobs.add(inbox);
                         return inbox;
                     })
-                    .add(message);
+                    .add(message, deliver.dropped());
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.stillframe.core.propose;
 
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Leftovers;
@@ -111,15 +112,19 @@ final class Review {
             ServiceType receiver = services.get(channel.to());
             if (sender != null || receiver != null) {
                 for (Letter letter : channel.waiting(state)) {
-                    require(receiver, letter.method());
-                    require(sender, letter.callback());
+                    require(receiver, letter.method(), letter.kind());
+                    require(sender, letter.callback(), ServiceMethod.Kind.CALLBACK);
                 }
             }
         }
     }
 
-    private void require(@Nullable ServiceType service, @Nullable String method) {
-        if (service != null && method != null && service.method(method) == null) {
+    private void require(@Nullable ServiceType service, @Nullable String method, ServiceMethod.Kind kind) {
+        if (service == null || method == null) {
+            return;
+        }
+        ServiceMethod found = service.method(method);
+        if (found == null || found.kind() != kind) {
             obstacles.add(service + "." + method + ": was removed, but messages that need it are still waiting");
         }
     }

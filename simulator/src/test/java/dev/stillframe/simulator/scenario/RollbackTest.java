@@ -6,11 +6,11 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Response;
-import dev.stillframe.core.replica.Replica;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +32,8 @@ class RollbackTest {
 
                 @Exposed public static void place(Update cx, int points) { /*2 cx.send(Points::earn, points); 2*/ }
 
+                public static int echo(Update cx, int points) { return points; }
+
                 @Exposed public static int balance(Read cx) { return /*2 cx.call(Points::total, 0) + 2*/ 0; }
             }
 
@@ -40,6 +42,10 @@ class RollbackTest {
                 static final Table<Integer, Integer> TOTAL = Table.of("total", Integer.class, Integer.class);
 
                 public static void earn(Update cx, int points) { cx.put(TOTAL, 0, cx.get(TOTAL, 0).orElse(0) + points); }
+
+                @Exposed public static void claim(Update cx, int points) { cx.send(Orders::echo, points, Points::granted, points); }
+
+                public static void granted(Update cx, int points, Outcome<Integer> outcome) { earn(cx, points); }
 
                 public static int total(Read cx, int key) { return cx.get(TOTAL, key).orElse(0); }
             }
@@ -94,6 +100,40 @@ class RollbackTest {
         stage.update(0, "orders.place", 100).result();
         stage.awaitOutcome(0, "orders.balance", "{}", "100");
         stage.assertUnharmed();
+    }
+
+    @Test
+    void aNewMessageWaitsForADroppedServiceThatIsComingBack() {
+        stage.cluster.deploy(FIRST, 1);
+        assertThat(drop("points")).isEqualTo("ok");
+
+        deployWithAMessageUnderWay(SECOND, 1, () -> hasPoints(0));
+
+        assertThat(stage.read(0, "orders.balance", "{}").outcome()).isEqualTo("10");
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void messagesAreDroppedAlsoIfTheirServiceNeverReachedItsGroup() {
+        Stage half = new Stage(FIRST, 3);
+        half.upgradeAllBut(1, SECOND);
+        half.update(0, "orders.place", 10).result();
+        half.cluster.deploy(FIRST, 1);
+
+        assertDroppedForGood(half);
+    }
+
+    @Test
+    void soAreRepliesFromAGroupThatNeverKnewTheService() {
+        Stage half = new Stage(FIRST, 3);
+        half.upgradeAllBut(0, SECOND);
+        half.cluster.network().add(LinkFault.cutOneWay(Set.of(3, 4, 5), Set.of(0, 1, 2)));
+        half.update(3, "points.claim", 10).result();
+        assertThat(half.cluster.tryDeploy(6, FIRST, 1)).isInstanceOf(Answer.class);
+        half.cluster.network().heal();
+        half.runFor(1_000);
+
+        assertDroppedForGood(half);
     }
 
     @Test
@@ -163,6 +203,12 @@ class RollbackTest {
 
         assertThat(refusalOf(TestJars.compile(SECOND_SOURCE.replace("earn", "gain"))))
                 .contains("points.earn: was removed, but messages that need it are still waiting");
+        assertThat(refusalOf(TestJars.compile(SECOND_SOURCE
+                        .replace("earn", "gain")
+                        .replace("total(Read", "earn(Read")
+                        .replace("Points::total", "Points::earn"))))
+                .as("a read of that name is no handler")
+                .contains("points.earn: was removed, but messages that need it are still waiting");
     }
 
     @Test
@@ -172,16 +218,36 @@ class RollbackTest {
 
     /** The sender's group changes last, so its message finds no service. */
     private void rollBackWithAMessageUnderWay() {
-        stage.cluster.network().add(LinkFault.lag(Set.of(6, 7, 8), Set.of(0, 1, 2), 400_000));
+        deployWithAMessageUnderWay(FIRST, 0, () -> !hasPoints(1));
+    }
+
+    private void deployWithAMessageUnderWay(byte[] jar, int lastGroup, BooleanSupplier halfDone) {
+        stage.cluster
+                .network()
+                .add(LinkFault.lag(Set.of(6, 7, 8), stage.cluster.nodes(node -> node / 3 == lastGroup), 400_000));
         var done = new AtomicReference<Response>();
-        stage.cluster.submitDeployment(6, FIRST, 1, done::set);
-        Replica receiver = stage.cluster.awaitLeader(1).replica();
-        assertThat(stage.cluster.timeline().runUntil(() -> receiver.catalog().service("points") == null, 10_000_000))
-                .isTrue();
+        stage.cluster.submitDeployment(6, jar, 1, done::set);
+        assertThat(stage.cluster.timeline().runUntil(halfDone, 10_000_000)).isTrue();
         stage.update(0, "orders.place", 10).result();
         stage.cluster.network().heal();
-        stage.cluster.await("the rollback", () -> done.get() instanceof Answer);
+        stage.cluster.await("the deployment", () -> done.get() instanceof Answer);
         stage.runFor(1_000);
+    }
+
+    private boolean hasPoints(int group) {
+        return stage.cluster.leader(group).orElseThrow().replica().catalog().service("points") != null;
+    }
+
+    private static void assertDroppedForGood(Stage stage) {
+        assertThat(stage.await(stage.startDrop("points")).code()).isEqualTo("ok");
+        stage.runFor(1_000);
+        assertThat(stage.warnings()).isEmpty();
+
+        stage.cluster.deploy(SECOND, 1);
+        stage.update(0, "orders.place", 100).result();
+        stage.runFor(1_000);
+        assertThat(stage.read(0, "orders.balance", "{}").outcome()).isEqualTo("100");
+        stage.assertUnharmed();
     }
 
     private String drop(String name) {
