@@ -22,10 +22,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What {@code stillframe log} shows of a block. It stays encoded until somebody asks. */
 public record Recorded(long height, long stamp, byte[] payload, byte[] effects, Catalog catalog) {
     private record Line(int index, Item.Update item, Effect effect) {}
+
+    private record Target(String shard, String method) {}
 
     public boolean hasUpdates() {
         return effects.length > 0;
@@ -43,6 +46,7 @@ public record Recorded(long height, long stamp, byte[] payload, byte[] effects, 
                 lines.add(new Line(lines.size(), update, Effect.read(results)));
             }
         }
+        Values values = new Values(catalog, limits);
         return Json.object(out -> {
             out.writeNumberField("height", height);
             out.writeStringField("stamp", Long.toString(stamp));
@@ -50,7 +54,7 @@ public record Recorded(long height, long stamp, byte[] payload, byte[] effects, 
                 out.writeArrayFieldStart(calls ? "updates" : "messages");
                 for (Line line : lines) {
                     if (line.item() instanceof Item.Call == calls) {
-                        write(line, limits, out);
+                        write(line, values, out);
                     }
                 }
                 out.writeEndArray();
@@ -58,12 +62,12 @@ public record Recorded(long height, long stamp, byte[] payload, byte[] effects, 
         });
     }
 
-    private void write(Line line, Limits limits, JsonGenerator out) throws IOException {
+    private static void write(Line line, Values values, JsonGenerator out) throws IOException {
         out.writeStartObject();
         out.writeNumberField("index", line.index());
-        Values values = switch (line.item()) {
-            case Item.Call call -> writeCall(call, limits, out);
-            case Item.Delivery delivery -> writeMessage(delivery.message(), limits, out);
+        Target target = switch (line.item()) {
+            case Item.Call call -> writeCall(call, values, out);
+            case Item.Delivery delivery -> writeMessage(delivery.message(), values, out);
         };
         switch (line.effect().result()) {
             case Failure failure -> {
@@ -72,11 +76,11 @@ public record Recorded(long height, long stamp, byte[] payload, byte[] effects, 
             }
             case Result.Value value -> {
                 out.writeStringField("outcome", "ok");
-                writeRaw(
+                values.write(
                         "result",
                         line.item() instanceof Item.Call
                                 ? value.bytes()
-                                : values.json(ServiceMethod::result, value.bytes()),
+                                : values.json(target, ServiceMethod::result, value.bytes()),
                         out);
             }
         }
@@ -88,23 +92,26 @@ public record Recorded(long height, long stamp, byte[] payload, byte[] effects, 
         out.writeEndObject();
     }
 
-    private Values writeCall(Item.Call call, Limits limits, JsonGenerator out) throws IOException {
+    private static Target writeCall(Item.Call call, Values values, JsonGenerator out) throws IOException {
         if (call.identity() instanceof Identity.Key key) {
             out.writeStringField("key", key.key());
         }
-        return writeInvocation(new Values(catalog, call.shard(), call.method(), limits), call.argument(), out);
+        Target target = new Target(call.shard(), call.method());
+        writeInvocation(target, call.argument(), values, out);
+        return target;
     }
 
-    private Values writeMessage(Message message, Limits limits, JsonGenerator out) throws IOException {
+    private static Target writeMessage(Message message, Values values, JsonGenerator out) throws IOException {
         Letter letter = message.letter();
         out.writeStringField("from", message.channel().from());
         out.writeNumberField("sequence", message.sequence());
-        Values values = writeInvocation(
-                new Values(catalog, message.channel().to(), letter.method(), limits), letter.argument(), out);
+        Target target = new Target(message.channel().to(), letter.method());
+        writeInvocation(target, letter.argument(), values, out);
         if (letter.reply() != null) {
             out.writeObjectFieldStart("reply");
             switch (letter.reply()) {
-                case Result.Value value -> writeRaw("value", values.json(ServiceMethod::reply, value.bytes()), out);
+                case Result.Value value ->
+                    values.write("value", values.json(target, ServiceMethod::reply, value.bytes()), out);
                 case Failure failure -> {
                     out.writeStringField("code", failure.code().label());
                     out.writeStringField("message", failure.message());
@@ -112,14 +119,14 @@ public record Recorded(long height, long stamp, byte[] payload, byte[] effects, 
             }
             out.writeEndObject();
         }
-        return values;
+        return target;
     }
 
-    private static Values writeInvocation(Values values, byte[] argument, JsonGenerator out) throws IOException {
-        out.writeStringField("service", values.shard());
-        out.writeStringField("method", values.method());
-        writeRaw("argument", values.json(ServiceMethod::argument, argument), out);
-        return values;
+    private static void writeInvocation(Target target, byte[] argument, Values values, JsonGenerator out)
+            throws IOException {
+        out.writeStringField("service", target.shard());
+        out.writeStringField("method", target.method());
+        values.write("argument", values.json(target, ServiceMethod::argument, argument), out);
     }
 
     private static void writeSent(List<Effect.Sent> sent, JsonGenerator out) throws IOException {
@@ -137,25 +144,51 @@ public record Recorded(long height, long stamp, byte[] payload, byte[] effects, 
         out.writeEndArray();
     }
 
-    private static void writeRaw(String field, byte[] json, JsonGenerator out) throws IOException {
-        out.writeFieldName(field);
-        out.writeRawValue(new String(json, StandardCharsets.UTF_8));
-    }
+    /** Shows one block's values as JSON, which can be any number of times longer than they are. So they share a bound. */
+    private static final class Values {
+        private static final long BLOCK_BYTES = 8 << 20;
 
-    /** Shows one method's encoded values as JSON. */
-    private record Values(Catalog catalog, String shard, String method, Limits limits) {
-        /** A message that failed for want of its handler, or could not be decoded, shows as null. */
-        byte[] json(Function<ServiceMethod, Codec> part, byte[] bytes) {
+        /** A value of this length is shown even when the block's room is used up. */
+        private static final long SHORT_BYTES = 1 << 10;
+
+        private final Catalog catalog;
+        private final Limits limits;
+        private long leftBytes = BLOCK_BYTES;
+
+        Values(Catalog catalog, Limits limits) {
+            this.catalog = catalog;
+            this.limits = limits;
+        }
+
+        /** Null if it is too long. One whose method is missing, or that cannot be decoded, shows as JSON's null. */
+        byte @Nullable [] json(Target target, Function<ServiceMethod, Codec> part, byte[] bytes) {
             try {
-                Shard found = catalog.shard(shard);
+                Shard found = catalog.shard(target.shard());
                 return Arguments.convert(found, limits, Code.SERVICE_ERROR, () -> {
                     Codec codec =
-                            part.apply(Objects.requireNonNull(found.service().method(method)));
-                    return Json.value(out -> codec.writeJson(codec.fromBytes(bytes), out));
+                            part.apply(Objects.requireNonNull(found.service().method(target.method())));
+                    return Json.valueWithin(mostBytes(), out -> codec.writeJson(codec.fromBytes(bytes), out));
                 });
             } catch (Refusal e) {
                 return Json.value(JsonGenerator::writeNull);
             }
+        }
+
+        void write(String field, byte @Nullable [] json, JsonGenerator out) throws IOException {
+            if (json == null || json.length > mostBytes()) {
+                // Otherwise every later value could be expanded as far, and for nothing.
+                leftBytes = 0;
+                out.writeNullField(field);
+                out.writeBooleanField(field + "_omitted", true);
+                return;
+            }
+            leftBytes -= json.length;
+            out.writeFieldName(field);
+            out.writeRawValue(new String(json, StandardCharsets.UTF_8));
+        }
+
+        private long mostBytes() {
+            return Math.max(SHORT_BYTES, leftBytes);
         }
     }
 }

@@ -65,7 +65,8 @@ final class UpdateRun extends Run implements Update {
         this.mostAddedBytes = Math.max(
                 settings.heapShareBytes(Limit.WRITE_HEAP_PERCENT),
                 2 * (limits.get(Limit.VALUE_BYTES) + StateKeys.MAX_BYTES));
-        this.mostJsonBytes = Math.max(Memory.mostAnswerBytes(settings), 2 * limits.get(Limit.VALUE_BYTES));
+        // Once it is committed, whichever node took the call must have room for the answer.
+        this.mostJsonBytes = Math.max(Memory.LEAST_ANSWER_BYTES, 2 * limits.get(Limit.VALUE_BYTES));
     }
 
     Execution run() {

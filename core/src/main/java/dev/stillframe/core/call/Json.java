@@ -48,7 +48,7 @@ public final class Json {
         return new Failure(
                 Code.OVER_BUDGET,
                 "the result of " + path + " takes more than " + (mostBytes >> 20)
-                        + " MiB as JSON, which is all that this node has room for: return less at a time");
+                        + " MiB as JSON, which is all that a node can spare for it: return less at a time");
     }
 
     private static Writer braced(Writer fields) {

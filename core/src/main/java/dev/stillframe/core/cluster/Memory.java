@@ -29,6 +29,9 @@ public final class Memory {
     /** Enough to receive the largest jar, beside small calls. */
     private static final long LEAST_HTTP_BYTES = HeapBytes.of(Limits.MAX_JAR_BYTES) + (1 << 20);
 
+    /** The JSON that every node can pass to a client, whatever its heap and its state. */
+    public static final long LEAST_ANSWER_BYTES = Limits.MAX_JAR_BYTES;
+
     /** An answer may have to cross a link with its proof, and the largest batch is 64 MiB. */
     private static final long MOST_ANSWER_BYTES = 48 << 20;
 
@@ -56,7 +59,7 @@ public final class Memory {
 
     public Memory(Settings settings) {
         besideStateBytes = settings.heapBytes() - standingBytes(settings);
-        mostHttpBytes = mostHttpBytes(settings);
+        mostHttpBytes = Math.max(LEAST_HTTP_BYTES, settings.heapBytes() / 8);
         roomBytes = besideStateBytes;
     }
 
@@ -131,23 +134,9 @@ public final class Memory {
         return Math.min(partOfRoom(HTTP_PERCENT_OF_ROOM, LEAST_HTTP_BYTES), mostHttpBytes);
     }
 
-    /** The longest JSON that a read may answer with now. */
+    /** The longest JSON that a read may answer with now. It grows with the room for HTTP. */
     public long answerBytes() {
-        return answerBytes(httpBytes());
-    }
-
-    /** The same beside an empty state. */
-    public static long mostAnswerBytes(Settings settings) {
-        return answerBytes(mostHttpBytes(settings));
-    }
-
-    /** As long as the largest jar, and longer by what the room for HTTP has beyond its least. */
-    private static long answerBytes(long httpBytes) {
-        return Math.min(MOST_ANSWER_BYTES, Limits.MAX_JAR_BYTES + httpBytes - LEAST_HTTP_BYTES);
-    }
-
-    private static long mostHttpBytes(Settings settings) {
-        return Math.max(LEAST_HTTP_BYTES, settings.heapBytes() / 8);
+        return Math.min(MOST_ANSWER_BYTES, LEAST_ANSWER_BYTES + httpBytes() - LEAST_HTTP_BYTES);
     }
 
     private long pinnedBytes() {

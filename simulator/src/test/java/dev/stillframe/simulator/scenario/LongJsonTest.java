@@ -2,9 +2,11 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.simulator.scenario.Stage.Reply;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A record whose fields are all false takes one byte of {@code value_bytes}, and over a hundred as JSON. */
@@ -26,6 +28,11 @@ class LongJsonTest {
                     cx.put(MARKS, 0, count);
                     return Collections.nCopies(count, new Flags(false, false, false));
                 }
+                @Exposed public static void post(Update cx, int count) {
+                    for (int i = 0; i < 3; i++) { cx.send(Shelf::take, Collections.nCopies(count, new Flags(false, false, false))); }
+                    cx.send(Shelf::take, List.<Flags>of());
+                }
+                public static void take(Update cx, List<Flags> flags) {}
                 @Exposed public static int marked(Read cx, int unused) { return cx.get(MARKS, 0).orElse(0); }
             }
             """);
@@ -46,6 +53,32 @@ class LongJsonTest {
         assertTooLong(stage.update(0, "shelf.mark", 200_000));
         assertThat(stage.read(0, "shelf.marked", 0).outcome()).isEqualTo("50000");
         stage.assertUnharmed();
+    }
+
+    /** Otherwise it would be committed, and a node with less room than its leader could never say so. */
+    @Test
+    void anUpdateMayAnswerWithNoMoreThanEveryNodeHasRoomFor() {
+        Stage roomy = new Stage(JAR, 1, Limits.DEFAULTS, 1L << 30, 1);
+
+        assertThat(roomy.read(0, "shelf.list", 200_000).code()).isEqualTo("ok");
+        assertTooLong(roomy.update(0, "shelf.mark", 200_000));
+    }
+
+    @Test
+    void theLogLeavesOutTheLongValuesThatABlockHasNoRoomFor() {
+        stage.update(0, "shelf.post", 40_000).result();
+        stage.runFor(1_000);
+
+        List<JsonNode> messages = Stage.log(stage.cluster.machine(0)).stream()
+                .flatMap(block -> block.get("messages").valueStream())
+                .toList();
+
+        assertThat(messages)
+                .extracting(message -> message.get("argument").size())
+                .containsExactly(40_000, 0, 0, 0);
+        assertThat(messages)
+                .extracting(message -> message.has("argument_omitted"))
+                .containsExactly(false, true, true, false);
     }
 
     private static void assertTooLong(Reply reply) {
