@@ -94,7 +94,7 @@ With heaps of 1 GiB, and the same rows, no node of `3c1e6b9` ran out in one run 
 
 A batch took its whole array at its first byte, and 35 links could each be part way through 4 to 8 MB. In the last flood
 the sender ran out of direct memory, with such a batch waiting for most of its peers. Both sides now drop a large batch that finds no room,
-unless it is a sibling's. To stop reading would lose nothing, but seals would wait behind the rows. A batch also leaves at
+unless it is a sibling's, for which a sender keeps a share apart. To stop reading would lose nothing, but seals would wait behind the rows. A batch also leaves at
 256 KiB, not 4 MiB, so that a turn holds few and a dropped one takes few other messages with it.
 
 Leaders change often in these floods. Two heap dumps then showed 64 and 72 MiB of commands that had reached a new leader before it

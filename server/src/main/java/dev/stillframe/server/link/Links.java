@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,11 +99,12 @@ public final class Links {
 
     /**
      * What waits for a socket is in direct memory, which the JVM limits to the size of the heap. A peer that keeps up has
-     * a second share, so that those that stall cannot shut it out.
+     * a second share, so that those that stall cannot shut it out, and this node's own group has a smaller one.
      */
     private boolean hasRoom(int node, int length) {
         if (peers[node].backlogBytes() > 0) {
-            return backlogBytes() <= maxBacklogBytes;
+            return backlogBytes() <= maxBacklogBytes
+                    || (identity.isSibling(node) && siblingsBacklogBytes() <= maxBacklogBytes / 2);
         }
         return length <= Arrivals.SMALL_BYTES || identity.isSibling(node) || backlogBytes() <= 2 * maxBacklogBytes;
     }
@@ -148,6 +150,13 @@ public final class Links {
             total += peer.backlogBytes();
         }
         return total;
+    }
+
+    private long siblingsBacklogBytes() {
+        return IntStream.range(0, peers.length)
+                .filter(identity::isSibling)
+                .mapToLong(node -> peers[node].backlogBytes())
+                .sum();
     }
 
     private void accept(Channel channel) {

@@ -145,6 +145,23 @@ class LinksTest {
     }
 
     @Test
+    void stalledPeersOfOtherGroupsDoNotCostASiblingItsBatches() {
+        Links links = linksOf(configOf(new Topology(7, 7)), 0, _ -> {}, a);
+        byte[] batch = new byte[4 << 20];
+        IntStream.range(7, 49).forEach(node -> links.send(node, batch, batch.length));
+        long dropped = links.gauges().get("link_batches_dropped");
+
+        links.send(1, batch, 300_000);
+        links.send(1, batch, 300_000);
+        assertThat(links.gauges().get("link_batches_dropped")).isEqualTo(dropped);
+
+        IntStream.range(0, 200).forEach(i -> links.send(1 + i % 6, batch, 300_000));
+        assertThat(links.gauges().get("link_backlog_bytes"))
+                .as("the siblings' own share is bounded too")
+                .isLessThan((68L + 17) << 20);
+    }
+
+    @Test
     void delayedBatchesKeepTheirOrderAndDroppedOnesNeverCome() {
         var faulty = new FaultyInbox(config, transport.loop(), b);
 
