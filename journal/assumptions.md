@@ -83,6 +83,4 @@ Small updates still wait 1 to 4 s at worst under such a flood, so the manual kee
   of that name, or in that place, could be put in another group. Doing it safely needs a record of retired services in the
   state. An empty class does the job, and the refusal loses nothing.
 - **The TypeScript client rounds a `BigDecimal`.** To return text instead would break programs that expect a number.
-- **`stillframe log` prints arguments and messages at any length.** One that is mostly default fields can still swell as a result did.
-- **The demo's page server** passes a Latin-1 idempotency key through the JDK's client, and does not time an answer's body. It serves
-  only the demo's own pages, on loopback.
+- **The demo's page server** does not time an answer's body. It serves only the demo's own pages, on loopback.

@@ -8,17 +8,21 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 
 /** Passes a page's calls to one node, and moves on to the next when that one fails. It never sends a key. */
 final class Forwarder implements AutoCloseable {
     private static final List<String> PASSED_HEADERS =
             List.of("Stillframe-Token", "Stillframe-Deadline-Ms", "Stillframe-Consistency", "Idempotency-Key");
+    private static final Pattern NOT_PRINTABLE_ASCII = Pattern.compile("[^ -~]+");
     private static final int MAX_BODY_BYTES = 64 << 10;
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
@@ -44,7 +48,7 @@ final class Forwarder implements AutoCloseable {
                 HttpRequest.newBuilder().timeout(PATIENCE).POST(HttpRequest.BodyPublishers.ofByteArray(body));
         PASSED_HEADERS.stream()
                 .filter(headers::containsKey)
-                .forEach(name -> request.header(name, headers.getFirst(name)));
+                .forEach(name -> request.header(name, escape(headers.getFirst(name))));
         for (int tries = 0; tries < nodes.size(); tries++) {
             int node = current.get();
             try {
@@ -62,6 +66,13 @@ final class Forwarder implements AutoCloseable {
             }
         }
         return Reply.failure(Code.UNAVAILABLE, "no node answers");
+    }
+
+    /** The JDK's client would send {@code ?} for what is not ASCII, and so make one idempotency key of many. */
+    private static String escape(String header) {
+        return NOT_PRINTABLE_ASCII
+                .matcher(header)
+                .replaceAll(part -> URLEncoder.encode(part.group(), StandardCharsets.UTF_8));
     }
 
     @Override

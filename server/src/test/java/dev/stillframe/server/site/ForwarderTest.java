@@ -1,0 +1,46 @@
+package dev.stillframe.server.site;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpServer;
+import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.Member;
+import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.Topology;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ForwarderTest {
+    @ParameterizedTest
+    @CsvSource({"order 1+1%, order 1+1%", "café, caf%C3%A9", "cafè, caf%C3%A8"})
+    void anIdempotencyKeyArrivesAsTheClientsWouldSendIt(String key, String arrived) throws IOException {
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        node.createContext("/", exchange -> {
+            try (exchange) {
+                byte[] echo =
+                        exchange.getRequestHeaders().getFirst("Idempotency-Key").getBytes(ISO_8859_1);
+                exchange.sendResponseHeaders(200, echo.length);
+                exchange.getResponseBody().write(echo);
+            }
+        });
+        node.start();
+        var member = new Member(0, "g0-r0", "127.0.0.1", node.getAddress().getPort(), 1, null, new byte[32], List.of());
+        var config = new ClusterConfig(new Topology(1, 1), false, Limits.DEFAULTS, List.of(member), List.of());
+
+        try (var forwarder = new Forwarder(config)) {
+            byte[] body = forwarder
+                    .forward("/v1/update/a/b", Headers.of("Idempotency-Key", key), InputStream.nullInputStream())
+                    .body();
+            assertThat(new String(body, ISO_8859_1)).isEqualTo(arrived);
+        } finally {
+            node.stop(0);
+        }
+    }
+}
