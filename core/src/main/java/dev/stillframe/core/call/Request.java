@@ -125,6 +125,16 @@ public record Request(
                 : limits.micros(update ? Limit.UPDATE_DEADLINE_MS : Limit.READ_DEADLINE_MS);
     }
 
+    /** What set its deadline. */
+    public String describeDeadline(Limits limits) {
+        if (deadlineMs <= 0) {
+            return limits.describe(update ? Limit.UPDATE_DEADLINE_MS : Limit.READ_DEADLINE_MS);
+        }
+        return deadlineMs > limits.get(Limit.MAX_DEADLINE_MS)
+                ? limits.describe(Limit.MAX_DEADLINE_MS)
+                : "the caller allowed " + deadlineMs + " ms";
+    }
+
     /** The same call, addressed to one shard. */
     public Request to(String shard) {
         return new Request(

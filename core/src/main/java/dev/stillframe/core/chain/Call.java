@@ -70,10 +70,11 @@ final class Call implements Pending<Object> {
     @Nullable
     Failure failure;
 
-    // What it has drawn from the budget, so that this can be given back if it is abandoned.
+    // What it has drawn from the budget and from memory, so that this can be given back if it is abandoned.
     long subReads;
     long steps;
     long bytes;
+    long heldBytes;
 
     long startedAt;
     long finishedAt;

@@ -235,10 +235,11 @@ public final class Chain {
         return isRunning();
     }
 
-    /** Counts memory that it keeps until it is reported, and returns false if the chain was refused. */
+    /** Counts memory that it keeps until it is reported or the call is abandoned, and returns false if the chain was refused. */
     boolean hold(Call call, long bytes) {
         if (chains.footprint().grow(heldBytes, bytes)) {
             heldBytes += bytes;
+            call.heldBytes += bytes;
         } else {
             refuse(chains.footprint().full(call.path(), heldBytes + bytes));
         }
@@ -253,6 +254,8 @@ public final class Chain {
 
     void forget(Call call) {
         spend(-call.subReads, -call.steps, -call.bytes);
+        chains.footprint().release(call.heldBytes);
+        heldBytes -= call.heldBytes;
         unfinished -= call.finished ? 0 : 1;
     }
 
@@ -287,10 +290,7 @@ public final class Chain {
                 return new Failure(Code.UNAVAILABLE, path + " ran out of time: " + trouble);
             }
         }
-        return new Failure(
-                Code.DEADLINE,
-                path + " missed its deadline (" + limits().describe(Limit.READ_DEADLINE_MS)
-                        + " unless the caller names one)");
+        return new Failure(Code.DEADLINE, path + " missed its deadline");
     }
 
     long heldBytes() {

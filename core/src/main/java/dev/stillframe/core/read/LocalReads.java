@@ -109,6 +109,9 @@ public final class LocalReads {
                             && node.now() < run.deadlineAt()
                             && ledger.certified().stamp() > frame) {
                         start(run, ledger.certified().stamp(), witness, reruns + 1);
+                    } else if (failure.code() == Code.DEADLINE) {
+                        String why = failure.message() + " (" + request.describeDeadline(node.limits()) + ")";
+                        run.done().accept(new Failure(Code.DEADLINE, why));
                     } else {
                         run.done().accept(failure);
                     }

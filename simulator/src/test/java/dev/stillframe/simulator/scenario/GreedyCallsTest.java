@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Calls that each keep to their budget must not, together, take a node's time or memory from the others. */
 class GreedyCallsTest {
-    private static final byte[] JAR = TestJars.compile("""
+    private static final String SOURCE = """
             @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
             @Service(name = "front") class Front {
                 @Exposed public static int spin(Read cx, int rounds) {
@@ -31,7 +31,9 @@ class GreedyCallsTest {
             @Service(name = "back") class Back {
                 public static String wide(Read cx, int length) { return "x".repeat(length); }
             }
-            """);
+            """;
+
+    private static final byte[] JAR = TestJars.compile(SOURCE);
 
     private final Stage stage = new Stage(JAR, 2, Limits.DEFAULTS, 64 << 20, 1);
 
@@ -60,6 +62,14 @@ class GreedyCallsTest {
 
         assertThat(alone.code()).isEqualTo("over_budget");
         assertThat(alone.message()).contains("16 MiB", "larger heap");
+    }
+
+    @Test
+    void aReadThatStartsAgainOnOtherCodeIsNotChargedForItsFirstTry() {
+        stage.upgradeAllBut(1, TestJars.compile(SOURCE + "class Unused {}"));
+
+        assertThat(stage.read(0, "front.hoard", 12_000_000).outcome()).isEqualTo("12000000");
+        assertThat(stage.read(0, "front.hoard", 20_000_000).code()).isEqualTo("over_budget");
     }
 
     @Test

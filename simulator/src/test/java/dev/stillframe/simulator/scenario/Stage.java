@@ -126,11 +126,19 @@ final class Stage {
     }
 
     Reply startUpdateWithin(int deadlineMs, int node, String call, Object argument) {
+        return startWithin(deadlineMs, true, node, call, argument);
+    }
+
+    Reply readWithin(int deadlineMs, int node, String call, Object argument) {
+        return await(startWithin(deadlineMs, false, node, call, argument));
+    }
+
+    private Reply startWithin(int deadlineMs, boolean update, int node, String call, Object argument) {
         String[] name = call.split("\\.", 2);
         return start(
                 node,
                 new Request(
-                        true,
+                        update,
                         name[0],
                         name[1],
                         bytes(argument),
