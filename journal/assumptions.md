@@ -79,8 +79,6 @@ Small updates still wait 1 to 4 s at worst under such a flood, so the manual kee
 
 ## Left as it is
 
-- **A service cannot be removed.** Its rows and the sequence numbers of its channels would outlive it, and a later service
-  of that name, or in that place, could be put in another group. Doing it safely needs a record of retired services in the
-  state. An empty class does the job, and the refusal loses nothing.
+- **An upgrade cannot remove a service.** Only a [rollback](service-api.md#rolling-back) can. An empty class does the job.
 - **The TypeScript client rounds a `BigDecimal`.** To return text instead would break programs that expect a number.
 - **The demo's page server** does not time an answer's body. It serves only the demo's own pages, on loopback.
