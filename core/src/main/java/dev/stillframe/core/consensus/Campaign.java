@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers votes, or pre-votes, which change nobody's term and so can go on for as long as it takes. */
 final class Campaign implements Role {
-    private final Member member;
+    private final RaftMember member;
     private final Waiver waiver;
     private final boolean preVote;
     private final long nonce;
@@ -15,7 +15,7 @@ final class Campaign implements Role {
     private final @Nullable Ballot[] ballots;
     private long askMicros;
 
-    private Campaign(Member member, Waiver waiver, boolean preVote, long expiresMicros) {
+    private Campaign(RaftMember member, Waiver waiver, boolean preVote, long expiresMicros) {
         this.member = member;
         this.waiver = waiver;
         this.preVote = preVote;
@@ -25,12 +25,12 @@ final class Campaign implements Role {
         this.ballots = new Ballot[member.replicas];
     }
 
-    static Campaign forPreVotes(Member member, Waiver waiver) {
+    static Campaign forPreVotes(RaftMember member, Waiver waiver) {
         return new Campaign(member, waiver, true, Long.MAX_VALUE);
     }
 
     /** Enters the next term, and votes for itself. */
-    static Campaign forVotes(Member member, Waiver waiver, long waitMicros) {
+    static Campaign forVotes(RaftMember member, Waiver waiver, long waitMicros) {
         Campaign campaign = new Campaign(member, waiver, false, member.nowMicros() + waitMicros);
         member.log.setVote(member.log.vote().atLeast(member.term() + 1).castFor(campaign.nonce));
         return campaign;
@@ -42,7 +42,7 @@ final class Campaign implements Role {
 
     @Override
     public int leader() {
-        return Member.NOBODY;
+        return RaftMember.NOBODY;
     }
 
     @Override

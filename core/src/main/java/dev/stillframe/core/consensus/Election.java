@@ -12,7 +12,7 @@ import dev.stillframe.core.log.Vote;
 final class Election {
     private static final int MAX_DOUBLINGS = 5;
 
-    private final Member member;
+    private final RaftMember member;
     private final Waiver waiver;
     private Role role;
     private long announcedTerm;
@@ -24,18 +24,19 @@ final class Election {
     private boolean madeWay;
 
     /** The candidate that gets this term's vote once it is on disk. */
-    private int owedBallot = Member.NOBODY;
+    private int owedBallot = RaftMember.NOBODY;
 
     /** The furthest that this term's leader has said it has committed. */
     private long leaderCommitIndex;
 
     private long leaderCommitTerm;
 
-    Election(Member member) {
+    Election(RaftMember member) {
         this.member = member;
         this.waiver = new Waiver(member);
         this.announcedTerm = member.term();
-        this.role = new Following(member, Member.NOBODY, member.self == member.preferred ? 0 : Timing.ELECTION_MICROS);
+        this.role =
+                new Following(member, RaftMember.NOBODY, member.self == member.preferred ? 0 : Timing.ELECTION_MICROS);
     }
 
     Role role() {
@@ -79,14 +80,14 @@ final class Election {
     void observeTerm(long term) {
         if (term > member.term()) {
             member.log.setVote(member.log.vote().atLeast(term));
-            owedBallot = Member.NOBODY;
+            owedBallot = RaftMember.NOBODY;
             standBy();
         }
     }
 
     /** Gives up its role, and waits a little for a leader. */
     void standBy() {
-        become(new Following(member, Member.NOBODY, patienceMicros()));
+        become(new Following(member, RaftMember.NOBODY, patienceMicros()));
     }
 
     void force() {
@@ -98,9 +99,9 @@ final class Election {
 
     /** Returns when it next needs a turn. */
     long turn() {
-        if (owedBallot != Member.NOBODY && member.log.isVoteDurable()) {
+        if (owedBallot != RaftMember.NOBODY && member.log.isVoteDurable()) {
             answer(owedBallot, member.log.vote().campaign(), true);
-            owedBallot = Member.NOBODY;
+            owedBallot = RaftMember.NOBODY;
             postponeCampaign(Timing.CAMPAIGN_MICROS + patienceMicros());
         }
         boolean mayCampaign = !member.abstaining && !member.isDiskStalled() && member.log.isVoteDurable();
@@ -131,7 +132,7 @@ final class Election {
             leaderCommitTerm = append.term();
             leaderCommitIndex = append.commitIndex();
         }
-        if (role.leader() == Member.NOBODY && !overtaken) {
+        if (role.leader() == RaftMember.NOBODY && !overtaken) {
             become(new Following(member, leader, Timing.ELECTION_MICROS));
         }
         if (role instanceof Following following && following.leader() == leader) {
@@ -147,7 +148,7 @@ final class Election {
             waiver.hearOf();
         }
         int comparison = member.compareLog(request.lastIndex(), request.lastTerm());
-        boolean voting = owedBallot != Member.NOBODY || (role instanceof Campaign own && !own.isPreVote());
+        boolean voting = owedBallot != RaftMember.NOBODY || (role instanceof Campaign own && !own.isPreVote());
         boolean granted = comparison >= 0 && !role.isLoyal() && !voting;
         answer(candidate, request.campaign(), granted);
         if (granted && !madeWay && !waiver.isActive()) {
@@ -163,7 +164,7 @@ final class Election {
 
     private void vote(int candidate, VoteRequest request) {
         Vote vote = member.log.vote();
-        boolean free = vote.campaign() == Vote.NOBODY && role.leader() == Member.NOBODY;
+        boolean free = vote.campaign() == Vote.NOBODY && role.leader() == RaftMember.NOBODY;
         if (free && member.compareLog(request.lastIndex(), request.lastTerm()) >= 0) {
             member.log.setVote(vote.castFor(request.campaign()));
             fruitlessCampaigns++;
@@ -182,7 +183,7 @@ final class Election {
 
     private void campaign() {
         fruitlessCampaigns++;
-        owedBallot = Member.NOBODY;
+        owedBallot = RaftMember.NOBODY;
         become(Campaign.forVotes(member, waiver, patienceMicros()));
     }
 
@@ -203,7 +204,7 @@ final class Election {
         role = next;
         announcedTerm = member.term();
         madeWay &= !changed;
-        if (next.leader() != Member.NOBODY) {
+        if (next.leader() != RaftMember.NOBODY) {
             fruitlessCampaigns = 0;
             waiver.end();
         }

@@ -10,7 +10,7 @@ import dev.stillframe.core.log.Slice;
 final class Following implements Role {
     private static final long NEVER = Long.MAX_VALUE;
 
-    private final Member member;
+    private final RaftMember member;
     private final Entries entries;
     private final int leader;
 
@@ -28,7 +28,7 @@ final class Following implements Role {
     private boolean needsCheckpoint;
     private boolean diverged;
 
-    Following(Member member, int leader, long waitMicros) {
+    Following(RaftMember member, int leader, long waitMicros) {
         this.member = member;
         this.entries = member.entries;
         this.leader = leader;
@@ -53,7 +53,7 @@ final class Following implements Role {
     /** Puts off campaigning for at least {@code waitMicros}, and then until this replica's place in the line. */
     void postpone(long waitMicros) {
         int rank = member.rank(member.self);
-        int ahead = leader != Member.NOBODY && member.rank(leader) < rank ? rank - 1 : rank;
+        int ahead = leader != RaftMember.NOBODY && member.rank(leader) < rank ? rank - 1 : rank;
         expiresMicros = Math.max(expiresMicros, member.nowMicros() + waitMicros + ahead * Timing.STAGGER_MICROS);
     }
 
@@ -150,7 +150,7 @@ final class Following implements Role {
 
     @Override
     public String waitingFor() {
-        if (leader == Member.NOBODY) {
+        if (leader == RaftMember.NOBODY) {
             return member.abstaining ? "another replica to lead, since this one abstains" : "an election";
         }
         if (diverged) {

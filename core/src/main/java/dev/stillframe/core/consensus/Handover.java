@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 final class Handover {
     private static final int MAX_DOUBLINGS = 5;
 
-    private final Member member;
+    private final RaftMember member;
     private final List<Progress> followers;
 
     private boolean underWay;
-    private int wanted = Member.NOBODY;
+    private int wanted = RaftMember.NOBODY;
     private long deadlineMicros;
     private long tellMicros;
     private int failures;
@@ -22,7 +22,7 @@ final class Handover {
     /** Since when the preferred replica has kept up, and no handover has failed. */
     private long steadySinceMicros;
 
-    Handover(Member member, List<Progress> followers) {
+    Handover(RaftMember member, List<Progress> followers) {
         this.member = member;
         this.followers = followers;
         this.steadySinceMicros = member.nowMicros();
@@ -37,9 +37,11 @@ final class Handover {
         return givenUp;
     }
 
-    /** Hands over to a replica, or for {@link Member#NOBODY} to the best, if there is one that can lead. */
+    /** Hands over to a replica, or for {@link RaftMember#NOBODY} to the best, if there is one that can lead. */
     private void begin(int replica) {
-        if (!underWay && replica != member.self && (replica != Member.NOBODY || member.abstaining || best() != null)) {
+        if (!underWay
+                && replica != member.self
+                && (replica != RaftMember.NOBODY || member.abstaining || best() != null)) {
             underWay = true;
             wanted = replica;
             deadlineMicros = member.nowMicros() + Timing.HANDOVER_MICROS;
@@ -60,7 +62,7 @@ final class Handover {
         }
         long backOffMicros = Timing.HAND_BACK_MICROS << Math.min(failures, MAX_DOUBLINGS);
         if (member.abstaining || (isOutrunByFollowers() && (failures == 0 || now - deadlineMicros >= backOffMicros))) {
-            begin(Member.NOBODY);
+            begin(RaftMember.NOBODY);
         } else if (now - steadySinceMicros >= backOffMicros) {
             begin(member.preferred);
         }
@@ -77,7 +79,7 @@ final class Handover {
     }
 
     private void tellHeir() {
-        Progress heir = wanted == Member.NOBODY ? best() : find(wanted);
+        Progress heir = wanted == RaftMember.NOBODY ? best() : find(wanted);
         long lastIndex = member.entries.lastIndex();
         if (heir != null && heir.matchIndex() == lastIndex && member.commitIndex == lastIndex) {
             member.send(heir.replica, new TakeOver(member.term()));

@@ -9,7 +9,7 @@ final class Leadership implements Role {
     private static final byte[] EMPTY = {};
 
     private final Handover handover;
-    private final Member member;
+    private final RaftMember member;
     private final Entries entries;
     private final List<Progress> followers;
     private final long firstIndex;
@@ -18,7 +18,7 @@ final class Leadership implements Role {
     /** Elected by an operator's override, and not yet backed by a real quorum. */
     private boolean waived;
 
-    Leadership(Member member, boolean waived) {
+    Leadership(RaftMember member, boolean waived) {
         this.member = member;
         this.entries = member.entries;
         this.waived = waived;

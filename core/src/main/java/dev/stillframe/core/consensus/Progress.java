@@ -15,7 +15,7 @@ final class Progress {
     private static final long MAX_HEIR_LAG_ENTRIES = 20;
 
     final int replica;
-    private final Member member;
+    private final RaftMember member;
     private final Entries entries;
 
     private long nonce = NONE;
@@ -42,7 +42,7 @@ final class Progress {
     private long announcedIndex = NONE;
     private long patientUntilMicros;
 
-    Progress(Member member, int replica) {
+    Progress(RaftMember member, int replica) {
         this.member = member;
         this.entries = member.entries;
         this.replica = replica;

@@ -31,12 +31,12 @@ public final class Raft {
         void leaderChanged();
     }
 
-    private final Member member;
+    private final RaftMember member;
     private final Entries entries;
     private final Election election;
     private final Runnable written = this::commitOwnWrite;
 
-    private Raft(Member member) {
+    private Raft(RaftMember member) {
         this.member = member;
         this.entries = member.entries;
         this.election = new Election(member);
@@ -52,7 +52,7 @@ public final class Raft {
         Budget budget = Budget.of(settings);
         long salt = host.random().nextLong();
         Log log = Log.open(host.disk(), host.logWorker(), base.index(), base.term(), budget.segmentBytes(), salt);
-        Member member = new Member(settings, host, log, budget, events);
+        RaftMember member = new RaftMember(settings, host, log, budget, events);
         member.commitIndex = base.index();
         return new Raft(member);
     }
@@ -203,7 +203,7 @@ public final class Raft {
     public @Nullable String waitingFor() {
         Role role = election.role();
         boolean diverged = role instanceof Following following && following.hasDiverged();
-        return joined() && role.leader() != Member.NOBODY && !diverged ? null : role.waitingFor();
+        return joined() && role.leader() != RaftMember.NOBODY && !diverged ? null : role.waitingFor();
     }
 
     private void commitOwnWrite() {

@@ -2,7 +2,7 @@ package dev.stillframe.core.consensus;
 
 /** What a replica is doing in its term. A change of term or leader makes a new one, so nothing stale carries over. */
 sealed interface Role permits Following, Campaign, Leadership {
-    /** The leader as far as this replica knows, or {@link Member#NOBODY}. */
+    /** The leader as far as this replica knows, or {@link RaftMember#NOBODY}. */
     int leader();
 
     /** Whether there is recent evidence of a working leader. */
@@ -11,7 +11,7 @@ sealed interface Role permits Following, Campaign, Leadership {
     /** Whether its time is up. */
     boolean hasExpired();
 
-    /** Sends what is due, and returns when it next needs a turn, by {@link Member#nowMicros}. */
+    /** Sends what is due, and returns when it next needs a turn, by {@link RaftMember#nowMicros}. */
     long turn();
 
     /** Why there is no leader, or why this replica has not joined. */

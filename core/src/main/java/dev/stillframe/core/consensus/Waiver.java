@@ -5,11 +5,11 @@ package dev.stillframe.core.consensus;
  * requests for votes, so that the replica with the best log wins and not the one that the operator happened to ask.
  */
 final class Waiver {
-    private final Member member;
+    private final RaftMember member;
     private long untilMicros;
     private boolean orderedHere;
 
-    Waiver(Member member) {
+    Waiver(RaftMember member) {
         this.member = member;
     }
 

@@ -39,7 +39,7 @@ public final class Reads {
     private final BooleanSupplier serving;
     private final Admission admission;
     private final Relays relays;
-    private final Map<Long, Reading> open = new LinkedHashMap<>();
+    private final Map<Long, OpenRead> open = new LinkedHashMap<>();
     private long nextId;
     private long trailingUntil;
 
@@ -65,7 +65,7 @@ public final class Reads {
 
     public void submit(Request request, Consumer<Response> done) {
         try {
-            Reading reading = take(request, -1, request.allowedMicros(node.limits()), done);
+            OpenRead reading = take(request, -1, request.allowedMicros(node.limits()), done);
             long frame = frameFor(reading);
             if (relays.toRunner(reading, frame, isFit(frame))) {
                 return;
@@ -100,7 +100,7 @@ public final class Reads {
         try {
             long allowedMicros =
                     Math.clamp(relay.allowedMicros(), 0, node.limits().micros(Limit.MAX_DEADLINE_MS));
-            Reading reading = take(request, relay.frame(), allowedMicros, done);
+            OpenRead reading = take(request, relay.frame(), allowedMicros, done);
             reading.relays = Relays.MOST;
             reading.declined = Relays.MOST;
             reading.handBack = relay.pooled() ? handBack : null;
@@ -115,7 +115,7 @@ public final class Reads {
     }
 
     public void receive(int from, Relayed relayed) {
-        Reading reading = open.get(relayed.id());
+        OpenRead reading = open.get(relayed.id());
         Response response = relayed.response();
         if (reading == null) {
             return;
@@ -144,7 +144,7 @@ public final class Reads {
     /** Takes back the reads that a runner had. */
     public void linkDown(int peer) {
         pool.linkDown(peer);
-        for (Reading reading : open.values()) {
+        for (OpenRead reading : open.values()) {
             if (reading.runner == peer) {
                 relays.declined(reading, peer);
             }
@@ -152,8 +152,8 @@ public final class Reads {
     }
 
     public void turn() {
-        List<Reading> due = new ArrayList<>();
-        for (Reading reading : open.values()) {
+        List<OpenRead> due = new ArrayList<>();
+        for (OpenRead reading : open.values()) {
             if (node.timers().isDue(reading.reviewAt)) {
                 due.add(reading);
             }
@@ -165,26 +165,26 @@ public final class Reads {
         return open.size();
     }
 
-    private Reading take(Request request, long frame, long allowedMicros, Consumer<Response> done) throws Refusal {
+    private OpenRead take(Request request, long frame, long allowedMicros, Consumer<Response> done) throws Refusal {
         long oldest = Math.max(frame, tokens.frameOf(request.token()));
         admission.open(open.size(), request.argument().length);
         if (!open.isEmpty()) {
             relays.overlapped();
         }
         node.clock().hearToken(oldest);
-        Reading reading = new Reading(nextId++, request, oldest, node.now() + allowedMicros, done);
+        OpenRead reading = new OpenRead(nextId++, request, oldest, node.now() + allowedMicros, done);
         open.put(reading.id, reading);
         return reading;
     }
 
-    private void answer(Reading reading, Response response) {
+    private void answer(OpenRead reading, Response response) {
         if (close(reading)) {
             reading.done.accept(response);
         }
     }
 
     /** Returns whether it was still open. */
-    private boolean close(Reading reading) {
+    private boolean close(OpenRead reading) {
         if (open.remove(reading.id) == null) {
             return false;
         }
@@ -193,7 +193,7 @@ public final class Reads {
         return true;
     }
 
-    private long frameFor(Reading reading) {
+    private long frameFor(OpenRead reading) {
         if (!serving.getAsBoolean()) {
             return -1;
         }
@@ -218,7 +218,7 @@ public final class Reads {
     }
 
     /** A node whose own group has stalled may be unable to serve a read that this one can. */
-    private boolean mayDoBetter(Reading reading, Failure failure) {
+    private boolean mayDoBetter(OpenRead reading, Failure failure) {
         return failure.code() == Code.UNAVAILABLE && (reading.runsHere() || isFit(frameFor(reading)));
     }
 
@@ -234,7 +234,7 @@ public final class Reads {
         };
     }
 
-    private void runHere(Reading reading, long frame) {
+    private void runHere(OpenRead reading, long frame) {
         Failure tooBusy = admission.begin();
         if (relays.belongsToPool(reading)) {
             pool.ran(admission.isCrowded());
@@ -257,7 +257,7 @@ public final class Reads {
     }
 
     /** The frame was picked by a clock that turned out to be behind, perhaps that of a group whose rows were read. */
-    private void runAgain(Reading reading) {
+    private void runAgain(OpenRead reading) {
         long frame = frameFor(reading);
         if (frame >= 0 && open.containsKey(reading.id)) {
             runHere(reading, frame);
@@ -267,7 +267,7 @@ public final class Reads {
     }
 
     /** Decides what to try next for a read that has no answer yet. */
-    private void review(Reading reading) {
+    private void review(OpenRead reading) {
         if (reading.runsHere()) {
             reviewRunning(reading);
         } else if (reading.runner != Pool.NOBODY) {
@@ -280,7 +280,7 @@ public final class Reads {
         }
     }
 
-    private void reviewRunning(Reading reading) {
+    private void reviewRunning(OpenRead reading) {
         reading.reviewAt = Long.MAX_VALUE;
         if (ledger.hasSealed(reading.frame)) {
             return;
@@ -296,7 +296,7 @@ public final class Reads {
         }
     }
 
-    private void reviewPooled(Reading reading) {
+    private void reviewPooled(OpenRead reading) {
         if (node.now() >= reading.deadlineAt) {
             String runner = node.topology().nodeName(reading.runner);
             answer(
@@ -315,7 +315,7 @@ public final class Reads {
         }
     }
 
-    private void runOrRelay(Reading reading) {
+    private void runOrRelay(OpenRead reading) {
         long frame = frameFor(reading);
         boolean timely = node.now() < reading.deadlineAt;
         if (frame >= 0 && timely) {
@@ -331,7 +331,7 @@ public final class Reads {
      * Whether no other node has the read, and this one will not soon be back in touch. It will after an election, or after
      * its next turn if it is its own majority.
      */
-    private boolean isHopeless(Reading reading) {
+    private boolean isHopeless(OpenRead reading) {
         boolean soonInTouch = serving.getAsBoolean() && (node.topology().replicas() == 1 || horizon.expectsLeader());
         return reading.declined >= reading.relays && !soonInTouch;
     }

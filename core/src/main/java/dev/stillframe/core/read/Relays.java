@@ -41,7 +41,7 @@ final class Relays {
         poolingUntil = node.now() + POOLING_MICROS;
     }
 
-    boolean belongsToPool(Reading reading) {
+    boolean belongsToPool(OpenRead reading) {
         return node.now() < poolingUntil && breadth.isWide(reading.request);
     }
 
@@ -51,7 +51,7 @@ final class Relays {
      * @param frame the oldest that this node would use, or -1
      * @param fit whether this node could run it
      */
-    boolean toRunner(Reading reading, long frame, boolean fit) {
+    boolean toRunner(OpenRead reading, long frame, boolean fit) {
         if (!(belongsToPool(reading) || isColdFor(reading))
                 || reading.relays >= MOST / 2
                 || reading.deadlineAt - node.now() + PATIENCE_MICROS * reading.relays < LEAST_POOLED_MICROS) {
@@ -68,7 +68,7 @@ final class Relays {
     }
 
     /** Returns whether the read has gone to another node. */
-    boolean toAnyone(Reading reading, long frame) {
+    boolean toAnyone(OpenRead reading, long frame) {
         if (reading.relays >= MOST || node.topology().nodes() == 1) {
             return false;
         }
@@ -82,7 +82,7 @@ final class Relays {
     }
 
     /** Hears that a node will not, or did not, answer a read. */
-    void declined(Reading reading, int by) {
+    void declined(OpenRead reading, int by) {
         targets.avoid(by);
         reading.declined++;
         reading.reviewAt = by == reading.relayedTo ? 0 : reading.reviewAt;
@@ -96,7 +96,7 @@ final class Relays {
      * Decides about a read that its runner has not answered. Where cores are short every node is slow, and running the
      * read again elsewhere would make them shorter still, so a starved node waits for as long as the deadline allows.
      */
-    Verdict judgeRunner(Reading reading) {
+    Verdict judgeRunner(OpenRead reading) {
         boolean starved = node.load().isStarved();
         long heardSince = node.now() - (starved ? RUNNER_MICROS : PATIENCE_MICROS);
         if (reading.reviewAt == 0 || !pool.hasHeardSince(reading.runner, heardSince)) {
@@ -120,7 +120,7 @@ final class Relays {
         RUN_HERE
     }
 
-    void leaveRunner(Reading reading) {
+    void leaveRunner(OpenRead reading) {
         if (reading.runner != Pool.NOBODY) {
             pool.back(reading.runner);
             reading.runner = Pool.NOBODY;
@@ -128,11 +128,11 @@ final class Relays {
     }
 
     /** The first run of a method holds a new JVM up for tenths of a second, which a pool that is at work can spare it. */
-    private boolean isColdFor(Reading reading) {
+    private boolean isColdFor(OpenRead reading) {
         return pool.hasWarmRunner() && breadth.isUnknown(reading.request);
     }
 
-    private Relay relay(Reading reading, long frame, int target) {
+    private Relay relay(OpenRead reading, long frame, int target) {
         reading.relays++;
         reading.relayedTo = target;
         reading.pooled = reading.runner != Pool.NOBODY;

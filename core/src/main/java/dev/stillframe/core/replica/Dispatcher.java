@@ -41,12 +41,12 @@ final class Dispatcher {
 
     private final Node node;
     private final Protocols protocols;
-    private final Member member;
+    private final Replication replication;
 
     Dispatcher(Node node, Protocols protocols) {
         this.node = node;
         this.protocols = protocols;
-        this.member = protocols.member;
+        this.replication = protocols.replication;
     }
 
     void receive(int from, byte[] batch, int offset, int length) {
@@ -63,13 +63,13 @@ final class Dispatcher {
 
     private void dispatch(int from, Tag tag, Decoder in) {
         Topology topology = node.topology();
-        Proposer proposer = member.proposer();
+        Proposer proposer = replication.proposer();
         switch (tag) {
-            case RAFT -> member.raft.receive(topology.replicaOf(from), in);
-            case TRANSFER -> member.applier.transfer().receive(topology.replicaOf(from), in);
-            case PULSE -> member.reporter.receive(Pulse.read(in, topology));
-            case REPORT -> member.receive(from, Report.read(in, topology));
-            case SEAL -> member.receive(from, Seal.read(in, topology));
+            case RAFT -> replication.raft.receive(topology.replicaOf(from), in);
+            case TRANSFER -> replication.applier.transfer().receive(topology.replicaOf(from), in);
+            case PULSE -> replication.reporter.receive(Pulse.read(in, topology));
+            case REPORT -> replication.receive(from, Report.read(in, topology));
+            case SEAL -> replication.receive(from, Seal.read(in, topology));
             case FOLLOW -> protocols.rowServer.follow(from, Follow.read(in));
             case FETCH -> protocols.rowServer.fetch(from, Fetch.read(in));
             case COPY -> protocols.rowServer.copy(from, Copy.read(in));
@@ -102,9 +102,9 @@ final class Dispatcher {
             case VIA -> pass(Via.read(in, topology));
             case FORWARD -> {
                 Forward forward = Forward.read(in, topology);
-                member.receive(new Route(from, forward.detour()), forward);
+                replication.receive(new Route(from, forward.detour()), forward);
             }
-            case HELLO -> member.clockSearch.receive(from, Hello.read(in));
+            case HELLO -> replication.clockSearch.receive(from, Hello.read(in));
             case DELIVER -> {
                 if (proposer != null) {
                     proposer.receive(Deliver.read(in));

@@ -18,7 +18,7 @@ import java.io.IOException;
 
 /** All that a replica runs, each part wired to those that it needs. */
 final class Protocols {
-    final Member member;
+    final Replication replication;
     final Tokens tokens;
     final ClusterSource source;
     final Chains chains;
@@ -32,11 +32,11 @@ final class Protocols {
     final Survey survey;
 
     Protocols(Node node) throws IOException {
-        this.member = new Member(node);
+        this.replication = new Replication(node);
         this.survey = new Survey(node);
         this.tokens = new Tokens(node.settings().tokenSecret());
-        Ledger ledger = member.ledger;
-        this.source = new ClusterSource(node, ledger, member.catalogs, member::isServing);
+        Ledger ledger = replication.ledger;
+        this.source = new ClusterSource(node, ledger, replication.catalogs, replication::isServing);
         this.chains = new Chains(
                 node.settings(),
                 node.memory(),
@@ -44,13 +44,13 @@ final class Protocols {
                 node.counters(),
                 node.host()::monotonicMicros,
                 node.host().serviceLog());
-        this.submissions = new Submissions(node, member.leaders, member.horizon, source::steadyReplica);
-        this.updates = new Updates(node, ledger, member.catalogs, member.horizon, tokens, submissions);
-        this.pins = new Pins(node, ledger, member::isServing);
-        this.proofs = new Proofs(node, ledger, tokens, member::isServing);
+        this.submissions = new Submissions(node, replication.leaders, replication.horizon, source::steadyReplica);
+        this.updates = new Updates(node, ledger, replication.catalogs, replication.horizon, tokens, submissions);
+        this.pins = new Pins(node, ledger, replication::isServing);
+        this.proofs = new Proofs(node, ledger, tokens, replication::isServing);
         LocalReads local = new LocalReads(node, ledger, chains, submissions, tokens, proofs);
-        this.rowServer = new RowServer(node, ledger, member.horizon, chains, local::gate, member::isServing);
-        this.pool = new Pool(node, member.leaders);
-        this.reads = new Reads(node, ledger, member.horizon, tokens, local, pool, member::isServing);
+        this.rowServer = new RowServer(node, ledger, replication.horizon, chains, local::gate, replication::isServing);
+        this.pool = new Pool(node, replication.leaders);
+        this.reads = new Reads(node, ledger, replication.horizon, tokens, local, pool, replication::isServing);
     }
 }

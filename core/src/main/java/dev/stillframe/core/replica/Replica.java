@@ -26,7 +26,7 @@ public final class Replica {
 
     private final Node node;
     private final Protocols protocols;
-    private final Member member;
+    private final Replication replication;
     private final Dispatcher dispatcher;
     private final Rounds rounds;
     private @Nullable Runnable drained;
@@ -35,7 +35,7 @@ public final class Replica {
     private Replica(Node node) throws IOException {
         this.node = node;
         this.protocols = new Protocols(node);
-        this.member = protocols.member;
+        this.replication = protocols.replication;
         this.dispatcher = new Dispatcher(node, protocols);
         this.rounds = new Rounds(node, protocols.chains, protocols.source);
     }
@@ -63,7 +63,7 @@ public final class Replica {
         protocols.submissions.linkDown(peer);
         protocols.reads.linkDown(peer);
         if (node.topology().groupOf(peer) == node.group()) {
-            member.raft.linkDown(node.topology().replicaOf(peer));
+            replication.raft.linkDown(node.topology().replicaOf(peer));
         }
     }
 
@@ -106,7 +106,7 @@ public final class Replica {
                 own = node.outbox().pollOwn()) {
             receive(node.self(), own, 0, own.length);
         }
-        member.absorb(protocols.chains, protocols.tokens);
+        replication.absorb(protocols.chains, protocols.tokens);
         protocols.rowServer.turn();
         protocols.reads.turn();
         protocols.updates.turn();
@@ -115,9 +115,9 @@ public final class Replica {
         protocols.pins.turn();
         protocols.submissions.turn();
         node.timers().refresh();
-        member.emit();
+        replication.emit();
         rounds.settle();
-        if (node.outbox().hasOwn() || member.hasWork()) {
+        if (node.outbox().hasOwn() || replication.hasWork()) {
             node.timers().wakeAt(node.now());
         }
         node.timers().wakeAt(node.outbox().flush());
@@ -140,20 +140,20 @@ public final class Replica {
     /** Begins a planned stop: hands over leadership, and finishes the calls under way. */
     public void drain(Runnable done) {
         node.timers().refresh();
-        member.drain();
+        replication.drain();
         drained = done;
         drainUntil = node.now() + LONGEST_DRAIN_MICROS;
     }
 
     /** An operator's override: lets a bare majority of replicas that have not joined elect this one. */
     public void forceElection() {
-        member.raft.forceElection();
+        replication.raft.forceElection();
     }
 
     /** Whether it can serve calls by itself. */
     public boolean isReady() {
         node.timers().glance();
-        return Statuses.isReady(member);
+        return Statuses.isReady(replication);
     }
 
     public Status status() {
@@ -171,7 +171,7 @@ public final class Replica {
 
     /** The newest code that it has loaded. */
     public Catalog catalog() {
-        return member.catalogs.newest();
+        return replication.catalogs.newest();
     }
 
     public Memory memory() {
@@ -193,16 +193,17 @@ public final class Replica {
      * them.
      */
     public byte[] log(long fromHeight, int maxBytes) {
-        return member.applier
+        return replication
+                .applier
                 .history()
-                .toJsonLines(fromHeight, member.ledger.certified().height(), maxBytes);
+                .toJsonLines(fromHeight, replication.ledger.certified().height(), maxBytes);
     }
 
     /** Its place in its group. Unlike {@link #status}, this starts nothing, not even the loading of an application. */
     @Override
     public String toString() {
-        int leader = member.raft.leader();
-        return Statuses.role(member) + " in term " + member.raft.term() + " under "
+        int leader = replication.raft.leader();
+        return Statuses.role(replication) + " in term " + replication.raft.term() + " under "
                 + (leader < 0 ? "no leader" : node.topology().nodeName(node.sibling(leader)));
     }
 
@@ -211,7 +212,7 @@ public final class Replica {
         if (done == null) {
             return;
         }
-        boolean handedOver = !member.raft.isLeader() || node.topology().replicas() == 1;
+        boolean handedOver = !replication.raft.isLeader() || node.topology().replicas() == 1;
         if ((handedOver && protocols.reads.count() + protocols.updates.count() == 0)
                 || node.timers().isDue(drainUntil)) {
             drained = null;

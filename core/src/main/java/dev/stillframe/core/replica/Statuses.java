@@ -27,9 +27,9 @@ final class Statuses {
 
     static Status of(Node node, Protocols protocols) {
         node.timers().glance();
-        Member member = protocols.member;
-        Ledger ledger = member.ledger;
-        Catalog catalog = member.catalogs.newest();
+        Replication replication = protocols.replication;
+        Ledger ledger = replication.ledger;
+        Catalog catalog = replication.catalogs.newest();
         Map<String, Integer> services = new LinkedHashMap<>();
         Map<String, Long> calls = new LinkedHashMap<>();
         Map<String, String> applications = new LinkedHashMap<>();
@@ -41,19 +41,19 @@ final class Statuses {
                 .forEach(placement -> applications.put(
                         placement.release().application(), placement.release().version()));
         return new Status(
-                role(member),
-                member.raft.term(),
-                member.raft.leader() < 0 ? -1 : node.sibling(member.raft.leader()),
+                role(replication),
+                replication.raft.term(),
+                replication.raft.leader() < 0 ? -1 : node.sibling(replication.raft.leader()),
                 ledger.certified().height(),
                 ledger.certified().stamp(),
                 HexFormat.of().formatHex(ledger.certified().digest()),
                 Math.max(0, node.clock().now() - ledger.certified().stamp()) / 1000,
-                isReady(member),
+                isReady(replication),
                 services,
                 calls,
                 applications,
                 gauges(node, protocols),
-                warnings(node, member));
+                warnings(node, replication));
     }
 
     static Vitals vitals(Node node, Status status) {
@@ -75,23 +75,23 @@ final class Statuses {
                 status.warnings());
     }
 
-    static String role(Member member) {
-        return !member.isServing() ? "recovering" : member.raft.isLeader() ? "leader" : "follower";
+    static String role(Replication replication) {
+        return !replication.isServing() ? "recovering" : replication.raft.isLeader() ? "leader" : "follower";
     }
 
-    static boolean isReady(Member member) {
-        long frame = member.horizon.frame(0);
-        return member.isServing()
-                && member.horizon.isInTouch()
+    static boolean isReady(Replication replication) {
+        long frame = replication.horizon.frame(0);
+        return replication.isServing()
+                && replication.horizon.isInTouch()
                 && frame >= 0
-                && member.ledger.hasSealed(member.horizon.stable() - Seals.IDLE_MICROS)
-                && member.horizon.stable() > 0
-                && member.catalogs.of(member.ledger.tip().state()) != null;
+                && replication.ledger.hasSealed(replication.horizon.stable() - Seals.IDLE_MICROS)
+                && replication.horizon.stable() > 0
+                && replication.catalogs.of(replication.ledger.tip().state()) != null;
     }
 
     private static Map<String, Long> gauges(Node node, Protocols protocols) {
-        Member member = protocols.member;
-        Ledger ledger = member.ledger;
+        Replication replication = protocols.replication;
+        Ledger ledger = replication.ledger;
         Map<String, Long> gauges = new LinkedHashMap<>();
         gauges.put("open_reads", (long) protocols.reads.count());
         gauges.put("open_updates", (long) protocols.updates.count());
@@ -106,28 +106,28 @@ final class Statuses {
         gauges.put("idempotency_bytes", ledger.tip().header().tally().keyBytes());
         gauges.put("call_bytes", node.memory().heldBytes());
         gauges.put("call_room_bytes", node.memory().largeBytes());
-        gauges.put("log_entries", member.raft.lastIndex() - member.raft.firstIndex() + 1);
-        gauges.put("last_update_height", member.applier.history().lastUpdateHeight());
-        Proposer proposer = member.proposer();
+        gauges.put("log_entries", replication.raft.lastIndex() - replication.raft.firstIndex() + 1);
+        gauges.put("last_update_height", replication.applier.history().lastUpdateHeight());
+        Proposer proposer = replication.proposer();
         if (proposer != null) {
             proposer.gauges(gauges::put);
         }
         return gauges;
     }
 
-    private static List<String> warnings(Node node, Member member) {
+    private static List<String> warnings(Node node, Replication replication) {
         List<String> warnings = new ArrayList<>();
-        String waitingFor = member.raft.waitingFor();
+        String waitingFor = replication.raft.waitingFor();
         if (waitingFor != null) {
             warnings.add(waitingFor);
         }
-        if (member.applier.hasDiverged()) {
+        if (replication.applier.hasDiverged()) {
             warnings.add("its digest differed from its group's certificate, so it serves nothing until it has rebuilt");
-        } else if (member.applier.transfer().isFetching()) {
+        } else if (replication.applier.transfer().isFetching()) {
             warnings.add("it is taking its group's state from a peer");
         }
-        member.catalogs.problems().forEach(warnings::add);
-        Proposer proposer = member.proposer();
+        replication.catalogs.problems().forEach(warnings::add);
+        Proposer proposer = replication.proposer();
         if (proposer != null) {
             proposer.hold()
                     .silentGroups()
@@ -135,9 +135,10 @@ final class Statuses {
                             + ", so the order of updates between the two rests on their clocks ("
                             + node.limits().describe(Limit.CLOCK_MARGIN_MS) + ")"));
             proposer.warnings().forEach(warnings::add);
-            leftovers(member.ledger.tip().state()).distinct().forEach(warnings::add);
+            leftovers(replication.ledger.tip().state()).distinct().forEach(warnings::add);
         }
-        if (member.ledger.tip().state().bytes() > node.settings().heapShareBytes(Limit.STATE_HEAP_PERCENT) / 10 * 9) {
+        if (replication.ledger.tip().state().bytes()
+                > node.settings().heapShareBytes(Limit.STATE_HEAP_PERCENT) / 10 * 9) {
             warnings.add("its state is within a tenth of the memory limit ("
                     + node.limits().describe(Limit.STATE_HEAP_PERCENT) + ")");
         }

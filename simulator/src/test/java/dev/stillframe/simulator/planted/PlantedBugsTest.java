@@ -34,7 +34,7 @@ class PlantedBugsTest {
                     "notBlank >= majority()"),
             new PlantedBug(
                     "A vote ignores the candidate's log",
-                    "consensus/Member.java",
+                    "consensus/RaftMember.java",
                     "return lastTerm != entries.lastTerm() ?",
                     "return lastTerm >= 0 ? 0 : lastTerm != entries.lastTerm() ?"),
             new PlantedBug("A checkpoint is not synced", "checkpoint/CheckpointFile.java", "file.sync();", ""),

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What a replica knows of itself, whatever its role. */
-final class Member {
+final class RaftMember {
     static final int NOBODY = -1;
     private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
@@ -39,7 +39,7 @@ final class Member {
     private long writeStartedMicros;
     private long reluctantUntilMicros;
 
-    Member(Settings settings, Host host, Log log, Budget budget, Raft.Events events) {
+    RaftMember(Settings settings, Host host, Log log, Budget budget, Raft.Events events) {
         this.settings = settings;
         this.host = host;
         this.self = settings.replica();

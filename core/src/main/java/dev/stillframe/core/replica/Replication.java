@@ -27,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A replica's part in its own group: consensus, applying, certifying, and leading when that falls to it. */
-final class Member implements Raft.Events {
-    private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+final class Replication implements Raft.Events {
+    private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
 
     final Ledger ledger;
     final Catalogs catalogs;
@@ -47,7 +47,7 @@ final class Member implements Raft.Events {
     private boolean draining;
     private boolean abstaining;
 
-    Member(Node node) throws IOException {
+    Replication(Node node) throws IOException {
         Checkpoints checkpoints = new Checkpoints(node.host());
         AppliedBlock base = Applier.blockOf(checkpoints.recover());
         this.node = node;

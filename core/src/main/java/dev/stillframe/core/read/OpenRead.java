@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A read that a node has taken, from a client or a peer, and how far it has got with it. */
-final class Reading {
+final class OpenRead {
     final long id;
     final Request request;
 
@@ -38,7 +38,7 @@ final class Reading {
     @Nullable
     Runnable handBack;
 
-    Reading(long id, Request request, long oldest, long deadlineAt, Consumer<Response> done) {
+    OpenRead(long id, Request request, long oldest, long deadlineAt, Consumer<Response> done) {
         this.id = id;
         this.request = request;
         this.oldest = oldest;
