@@ -28,7 +28,10 @@ final class HugePages {
     private static final Path SMAPS = Path.of("/proc/self/smaps");
     private static final int MADV_COLLAPSE = 25;
     private static final long PAGE_BYTES = 2 << 20;
-    private static final long STEP_BYTES = 4 * PAGE_BYTES;
+
+    /** A node with less heap is unmapped soon enough, and is spared the work. */
+    private static final long LEAST_HEAP_BYTES = 128 << 20;
+
     private static final long PERIOD_NANOS = 10_000_000_000L;
     private static final int MOST_PERIODS = 64;
 
@@ -78,8 +81,8 @@ final class HugePages {
         for (int waited = 1; ; waited++) {
             LockSupport.parkNanos(PERIOD_NANOS);
             boolean resized = Runtime.getRuntime().totalMemory() != heapBytes;
-            if (resized || waited >= pause) {
-                heapBytes = Runtime.getRuntime().totalMemory();
+            heapBytes = Runtime.getRuntime().totalMemory();
+            if (heapBytes >= LEAST_HEAP_BYTES && (resized || waited >= pause)) {
                 pause = resized ? 1 : Math.min(2 * pause, MOST_PERIODS);
                 waited = 0;
                 advise = advise == null ? link() : advise;
@@ -95,9 +98,9 @@ final class HugePages {
      * changes no contents, so it does no harm if it fails, as before Linux 6.1, or if the mapping has changed meanwhile.
      */
     private static void collapse(Mapping mapping, Advise advise) {
-        for (long at = mapping.start(); at < mapping.end(); at += STEP_BYTES) {
+        for (long at = mapping.start(); at < mapping.end(); at += PAGE_BYTES) {
             long began = System.nanoTime();
-            advise.call(at, Math.min(STEP_BYTES, mapping.end() - at), MADV_COLLAPSE);
+            advise.call(at, PAGE_BYTES, MADV_COLLAPSE);
             LockSupport.parkNanos(System.nanoTime() - began);
         }
     }
