@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -44,6 +45,9 @@ final class NodeLoop {
 
     private final Transport transport = new Transport();
     private final ManualIoEventLoop loop = transport.loop();
+    private final HomeCore home =
+            new HomeCore(() -> CompletableFuture.supplyAsync(Affinity::new, threads("linker", 1)));
+    private final boolean sharesCores;
     private final FaultyDisk disk;
     private final FaultyInbox inbox;
     private final Links links;
@@ -57,6 +61,7 @@ final class NodeLoop {
     NodeLoop(NodeFolder folder, boolean allowFaults) throws IOException {
         ClusterConfig config = folder.config();
         Member self = folder.member();
+        sharesCores = Linux.isHere();
         long heapBytes = Runtime.getRuntime().maxMemory();
         byte[] secret = folder.clusterSecret();
         var settings = new Settings(
@@ -79,7 +84,7 @@ final class NodeLoop {
                 threads("resolver", 4),
                 inbox);
         // Recover before listening: a peer or client that is refused goes elsewhere at once.
-        replica = Replica.start(settings, new RealHost(links, inbox, disk, loop));
+        replica = Replica.start(settings, new RealHost(links, inbox, disk, loop, home));
         links.listen(address(self, self.linkPort()));
 
         Executor aside = threads("reports", 1);
@@ -129,7 +134,11 @@ final class NodeLoop {
         long pauseNanos = turnNanos + replica.paceMicros() * 1000 - nowNanos;
         if (waitNanos > 0 && pauseNanos > 0) {
             LockSupport.parkNanos(pauseNanos);
-            replica.overslept(Math.max(0, System.nanoTime() - nowNanos - pauseNanos) / 1000);
+            long lateNanos = Math.max(0, System.nanoTime() - nowNanos - pauseNanos);
+            replica.overslept(lateNanos / 1000);
+            if (sharesCores) {
+                home.woke(lateNanos);
+            }
             waitNanos -= pauseNanos;
         }
         if (waitNanos > 0) {
@@ -155,6 +164,9 @@ final class NodeLoop {
             links.sweep();
             http.sweep();
             checkKeys.run();
+            if (replica.paceMicros() == 0) {
+                home.leave();
+            }
         }
     }
 
@@ -176,14 +188,14 @@ final class NodeLoop {
     }
 
     /** Threads that exist only while they have work. Their callers bound it. */
-    private static Executor threads(String name, int count) {
+    private Executor threads(String name, int count) {
         var pool = new ThreadPoolExecutor(
                 count,
                 count,
                 5,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(name).daemon().factory());
+                home.elsewhere(Thread.ofPlatform().name(name).daemon()));
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

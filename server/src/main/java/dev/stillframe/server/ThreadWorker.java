@@ -10,12 +10,9 @@ final class ThreadWorker implements Worker {
     private final Executor thread;
     private final Executor loop;
 
-    ThreadWorker(String name, Executor loop) {
-        this.thread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
-                .name(name)
-                .daemon()
-                .stackSize(NodeLoop.STACK_BYTES)
-                .factory());
+    ThreadWorker(String name, Executor loop, HomeCore home) {
+        this.thread = Executors.newSingleThreadExecutor(
+                home.elsewhere(Thread.ofPlatform().name(name).daemon().stackSize(NodeLoop.STACK_BYTES)));
         this.loop = loop;
     }
 
