@@ -5,6 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandleProxies;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +52,7 @@ final class HugePages {
     private HugePages() {}
 
     static void start() {
-        if (Linux.isHere()) {
+        if (System.getProperty("os.name").equals("Linux")) {
             Thread.ofPlatform().name("huge-pages").daemon().start(HugePages::follow);
         }
     }
@@ -112,7 +114,13 @@ final class HugePages {
         }
     }
 
+    @SuppressWarnings("restricted")
     private static Advise link() {
-        return Linux.link("madvise", Advise.class, FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+        Linker linker = Linker.nativeLinker();
+        return MethodHandleProxies.asInterfaceInstance(
+                Advise.class,
+                linker.downcallHandle(
+                        linker.defaultLookup().findOrThrow("madvise"),
+                        FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT)));
     }
 }

@@ -25,7 +25,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -45,9 +44,6 @@ final class NodeLoop {
 
     private final Transport transport = new Transport();
     private final ManualIoEventLoop loop = transport.loop();
-    private final HomeCore home =
-            new HomeCore(() -> CompletableFuture.supplyAsync(Affinity::new, threads("linker", 1)));
-    private final boolean sharesCores;
     private final FaultyDisk disk;
     private final FaultyInbox inbox;
     private final Links links;
@@ -61,7 +57,6 @@ final class NodeLoop {
     NodeLoop(NodeFolder folder, boolean allowFaults) throws IOException {
         ClusterConfig config = folder.config();
         Member self = folder.member();
-        sharesCores = Linux.isHere();
         long heapBytes = Runtime.getRuntime().maxMemory();
         byte[] secret = folder.clusterSecret();
         var settings = new Settings(
@@ -84,7 +79,7 @@ final class NodeLoop {
                 threads("resolver", 4),
                 inbox);
         // Recover before listening: a peer or client that is refused goes elsewhere at once.
-        replica = Replica.start(settings, new RealHost(links, inbox, disk, loop, home));
+        replica = Replica.start(settings, new RealHost(links, inbox, disk, loop));
         links.listen(address(self, self.linkPort()));
 
         Executor aside = threads("reports", 1);
@@ -134,11 +129,7 @@ final class NodeLoop {
         long pauseNanos = turnNanos + replica.paceMicros() * 1000 - nowNanos;
         if (waitNanos > 0 && pauseNanos > 0) {
             LockSupport.parkNanos(pauseNanos);
-            long lateNanos = Math.max(0, System.nanoTime() - nowNanos - pauseNanos);
-            replica.overslept(lateNanos / 1000);
-            if (sharesCores) {
-                home.woke(lateNanos);
-            }
+            replica.overslept(Math.max(0, System.nanoTime() - nowNanos - pauseNanos) / 1000);
             waitNanos -= pauseNanos;
         }
         if (waitNanos > 0) {
@@ -164,9 +155,6 @@ final class NodeLoop {
             links.sweep();
             http.sweep();
             checkKeys.run();
-            if (replica.paceMicros() == 0) {
-                home.leave();
-            }
         }
     }
 
@@ -188,14 +176,14 @@ final class NodeLoop {
     }
 
     /** Threads that exist only while they have work. Their callers bound it. */
-    private Executor threads(String name, int count) {
+    private static Executor threads(String name, int count) {
         var pool = new ThreadPoolExecutor(
                 count,
                 count,
                 5,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                home.elsewhere(Thread.ofPlatform().name(name).daemon()));
+                Thread.ofPlatform().name(name).daemon().factory());
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

@@ -26,13 +26,13 @@ final class RealHost implements Host {
     private final Worker bulkWorker;
     private final Worker proofWorker;
 
-    RealHost(Links links, FaultyInbox faults, Disk disk, Executor loop, HomeCore home) {
+    RealHost(Links links, FaultyInbox faults, Disk disk, Executor loop) {
         this.links = links;
         this.faults = faults;
         this.disk = disk;
-        this.logWorker = new ThreadWorker("log", loop, home);
-        this.bulkWorker = new ThreadWorker("bulk", loop, home);
-        this.proofWorker = new ThreadWorker("proof", loop, home);
+        this.logWorker = new ThreadWorker("log", loop);
+        this.bulkWorker = new ThreadWorker("bulk", loop);
+        this.proofWorker = new ThreadWorker("proof", loop);
     }
 
     @Override

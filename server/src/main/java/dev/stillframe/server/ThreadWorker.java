@@ -10,9 +10,12 @@ final class ThreadWorker implements Worker {
     private final Executor thread;
     private final Executor loop;
 
-    ThreadWorker(String name, Executor loop, HomeCore home) {
-        this.thread = Executors.newSingleThreadExecutor(
-                home.elsewhere(Thread.ofPlatform().name(name).daemon().stackSize(NodeLoop.STACK_BYTES)));
+    ThreadWorker(String name, Executor loop) {
+        this.thread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
+                .name(name)
+                .daemon()
+                .stackSize(NodeLoop.STACK_BYTES)
+                .factory());
         this.loop = loop;
     }
 
