@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a cluster on this machine, with one {@code stillframe node} process for each replica. Thread-safe. */
 public final class LocalCluster implements AutoCloseable {
@@ -28,6 +29,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Options options;
     private final AdminClient admin;
     private final Map<Integer, NodeProcess> processes = new ConcurrentSkipListMap<>();
+    private @Nullable Thread usher;
     private boolean closed;
 
     /**
@@ -59,11 +61,25 @@ public final class LocalCluster implements AutoCloseable {
             members.forEach(this::requireFreePorts);
             members.forEach(member -> start(member.node()));
             awaitReady(Duration.ofSeconds(120 + 2L * members.size()));
+            seatCrowd();
             return this;
         } catch (RuntimeException e) {
             close();
             throw e;
         }
+    }
+
+    private synchronized void seatCrowd() {
+        if (Linux.isHere() && !closed && usher == null && isCrowd(processes.size(), 1)) {
+            usher = Usher.start(() -> processes.values().stream()
+                    .filter(NodeProcess::isAlive)
+                    .map(NodeProcess::pid)
+                    .toList());
+        }
+    }
+
+    private static boolean isCrowd(long nodes, long perCore) {
+        return nodes >= SMALLEST_CROWD && nodes > perCore * Runtime.getRuntime().availableProcessors();
     }
 
     /** Otherwise another cluster on the same ports could be taken for this one. */
@@ -119,9 +135,7 @@ public final class LocalCluster implements AutoCloseable {
         long nodes = folder.config().members().stream()
                 .filter(member -> member.host().equals(host))
                 .count();
-        if (nodes >= SMALLEST_CROWD
-                && nodes > CROWD_PER_CORE * Runtime.getRuntime().availableProcessors()
-                && !isLikelyRunner(node)) {
+        if (isCrowd(nodes, CROWD_PER_CORE) && !isLikelyRunner(node)) {
             // So many JVMs, each warming up to its optimising compiler, would leave too few cores for the work.
             flags.add("-XX:TieredStopAtLevel=1");
         }
@@ -213,6 +227,9 @@ public final class LocalCluster implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        if (usher != null) {
+            usher.interrupt();
+        }
         processes.values().forEach(NodeProcess::kill);
         processes.values().forEach(process -> process.awaitExit(STOP_PATIENCE));
         admin.close();

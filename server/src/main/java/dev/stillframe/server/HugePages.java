@@ -3,10 +3,9 @@ package dev.stillframe.server;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.stillframe.cluster.Linux;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandleProxies;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,7 +51,7 @@ final class HugePages {
     private HugePages() {}
 
     static void start() {
-        if (System.getProperty("os.name").equals("Linux")) {
+        if (Linux.isHere()) {
             Thread.ofPlatform().name("huge-pages").daemon().start(HugePages::follow);
         }
     }
@@ -114,13 +113,7 @@ final class HugePages {
         }
     }
 
-    @SuppressWarnings("restricted")
     private static Advise link() {
-        Linker linker = Linker.nativeLinker();
-        return MethodHandleProxies.asInterfaceInstance(
-                Advise.class,
-                linker.downcallHandle(
-                        linker.defaultLookup().findOrThrow("madvise"),
-                        FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT)));
+        return Linux.link("madvise", Advise.class, FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     }
 }

@@ -2,10 +2,8 @@ package dev.stillframe.bench.load;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.stillframe.cluster.Linux;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandleProxies;
 
 /**
  * Puts a lane ahead of a cluster on the same machine. With only a fair share of busy cores, a lane would send late and
@@ -24,14 +22,10 @@ final class Priority {
     }
 
     /** Has no effect for a user who lacks the right, nor on systems where it would apply to the whole process. */
-    @SuppressWarnings("restricted")
     static void raiseForThisThread() {
-        if (System.getProperty("os.name").equals("Linux")) {
-            Linker linker = Linker.nativeLinker();
-            MethodHandle handle = linker.downcallHandle(
-                    linker.defaultLookup().findOrThrow("setpriority"),
-                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
-            MethodHandleProxies.asInterfaceInstance(SetPriority.class, handle).call(PRIO_PROCESS, CALLING_THREAD, NICE);
+        if (Linux.isHere()) {
+            Linux.link("setpriority", SetPriority.class, FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
+                    .call(PRIO_PROCESS, CALLING_THREAD, NICE);
         }
     }
 }
