@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Ring {
     private static final int LARGEST_CHUNK_BYTES = 128 << 10;
+    private static final int SMALL_ENTRY_BYTES = 40;
 
     private final int chunkShift;
     private final byte[] @Nullable [] chunks;
@@ -34,8 +35,19 @@ final class Ring {
     /** The entry at a position, and whatever follows it in its chunk, or null if it has been overwritten. */
     @Nullable
     Decoder read(long position) {
-        byte[] chunk = position == 0 || head - position > capacity() ? null : chunks[chunkOf(position)];
+        byte[] chunk = holds(position) ? chunks[chunkOf(position)] : null;
         return chunk == null ? null : new Decoder(chunk, offsetOf(position), chunk.length - offsetOf(position));
+    }
+
+    boolean holds(long position) {
+        return position != 0 && head - position <= capacity();
+    }
+
+    /** Loads both ends of a small entry, which may lie in two cache lines. The result means nothing. */
+    int touch(long position) {
+        byte[] chunk = chunks[chunkOf(position)];
+        int offset = offsetOf(position);
+        return chunk == null ? 0 : chunk[offset] + chunk[(offset + SMALL_ENTRY_BYTES) & ((1 << chunkShift) - 1)];
     }
 
     /** Returns the entry's position. It may take half a chunk at most. */

@@ -17,8 +17,9 @@ public final class RowCache {
     /** What an entry takes beside its key and value. */
     public static final int ENTRY_OVERHEAD_BYTES = 14;
 
+    public static final int MOST_ENTRY_BYTES = 16 << 10;
+
     private static final int WAYS = 8;
-    private static final int MOST_ENTRY_BYTES = 16 << 10;
     private static final int RING_BYTES_PER_SLOT = 32;
     private static final int RECENT_SLOTS = 1 << 12;
 
@@ -134,6 +135,25 @@ public final class RowCache {
         return Math.min(ring.head(), ring.capacity());
     }
 
+    /** For {@link Warming}. The result means nothing. */
+    long touchIndex(int hash) {
+        return slots[bucketOf(hash)] + slots[bucketOf(hash) + WAYS - 1];
+    }
+
+    int touchEntry(long position) {
+        return ring.touch(position);
+    }
+
+    /** The position of an entry with this hash, or 0. */
+    long locate(int hash) {
+        int bucket = bucketOf(hash);
+        long found = 0;
+        for (int way = bucket; way < bucket + WAYS; way++) {
+            found = (int) (slots[way] >>> 32) == hash ? slots[way] : found;
+        }
+        return ring.holds(positionOf(found)) ? positionOf(found) : 0;
+    }
+
     private long write(int group, byte[] key, int hash, byte @Nullable [] value, long frame) {
         if (ring.head() > LAST_POSITION) {
             Arrays.fill(slots, 0);
@@ -163,7 +183,7 @@ public final class RowCache {
     }
 
     /** Every group has a deployment's row under the same key, and they must not crowd one bucket. */
-    private static int mix(int group, int keyHash) {
+    static int mix(int group, int keyHash) {
         return keyHash + group * 0x9E3779B9;
     }
 

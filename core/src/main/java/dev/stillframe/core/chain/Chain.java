@@ -47,6 +47,9 @@ public final class Chain {
     /** The calls that have moved, and not yet concluded. */
     int callsAway;
 
+    /** Set if the {@link Lookahead} is learning from it. */
+    Lookahead.@Nullable Lesson lesson;
+
     private @Nullable Call root;
     private @Nullable Failure refusal;
     private int unfinished;

@@ -1,6 +1,7 @@
 package dev.stillframe.core.chain;
 
 import dev.stillframe.core.app.Allowance;
+import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Memory;
@@ -39,8 +40,10 @@ public final class Chains {
     private final List<Allowance> allowances = new ArrayList<>();
     private final SlowLane slowLane = new SlowLane();
     private final Foresight foresight = new Foresight();
+    private final Lookahead lookahead = new Lookahead();
     private final Results results;
     private final Footprint footprint;
+    private Catalog newest = Catalog.EMPTY;
     private boolean inSlowLane;
     private int deepest;
     private long stepsLeft;
@@ -122,14 +125,18 @@ public final class Chains {
 
     /** Runs a new callee inside its caller, which then need not halt if the callee's rows are at hand. */
     void runOrSchedule(Call call) {
-        if (stepsLeft > 0) {
+        if (hasStepsLeft()) {
             run(call);
         } else {
             schedule(call);
         }
     }
 
-    /** Counts service code that ran outside any call's run towards this turn. */
+    boolean hasStepsLeft() {
+        return stepsLeft > 0;
+    }
+
+    /** Counts work that was done outside any call's run towards this turn. */
     void countSteps(long steps) {
         stepsLeft -= steps;
     }
@@ -149,6 +156,10 @@ public final class Chains {
 
     Foresight foresight() {
         return foresight;
+    }
+
+    Lookahead lookahead() {
+        return lookahead;
     }
 
     Footprint footprint() {
@@ -236,6 +247,16 @@ public final class Chains {
         }
     }
 
+    /** What has been learnt of its methods would otherwise keep it from being unloaded. */
+    private void forgetReplacedRelease() {
+        if (newest != source.likelyCatalog()) {
+            newest = source.likelyCatalog();
+            foresight.forget();
+            lookahead.forget();
+            results.forget();
+        }
+    }
+
     private View viewOf(long frame) {
         for (View view : views) {
             if (view.frame() == frame && view.takesNewChains()) {
@@ -247,8 +268,7 @@ public final class Chains {
         if (views.size() == KEPT_VIEWS) {
             views.removeLast();
         }
-        foresight.forgetUnless(source.likelyCatalog());
-        results.forgetUnless(source.likelyCatalog());
+        forgetReplacedRelease();
         views.addFirst(new View(this, frame, groups()));
         return views.getFirst();
     }

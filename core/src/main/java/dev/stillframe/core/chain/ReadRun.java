@@ -68,6 +68,9 @@ final class ReadRun extends Run implements Read {
     /** A bit for each table that it has read, by index. Tables that are 64 apart share one. */
     private long tablesRead;
 
+    /** The calls that will begin together, while they are being made. */
+    private @Nullable List<Call> gathered;
+
     private boolean scanned;
     private boolean pure = true;
 
@@ -218,8 +221,27 @@ final class ReadRun extends Run implements Read {
         }
         started.argumentCost = program.costSince(stepsLeft, bytesLeft);
         take(started);
-        chain.begin(started);
+        if (gathered == null) {
+            chain.begin(started);
+        } else {
+            gathered.add(started);
+        }
         return started;
+    }
+
+    @Override
+    protected void gather() {
+        release();
+        gathered = new ArrayList<>();
+    }
+
+    @Override
+    protected void release() {
+        List<Call> calls = gathered;
+        gathered = null;
+        if (calls != null) {
+            chain.chains().lookahead().begin(calls);
+        }
     }
 
     @Override
@@ -350,6 +372,9 @@ final class ReadRun extends Run implements Read {
     private Object find(TableType table, Object key) {
         byte[] bytes = Tables.keyOf(shard, table, key);
         int hash = StateKeys.hash(bytes);
+        if (chain.lesson != null) {
+            chain.lesson.read(table, key);
+        }
         Counters counters = chain.chains().counters();
         counters.increment(Counter.ROWS_READ);
         Decoder cached = chain.extras().listsRows() || !table.value().isShareable()

@@ -4,7 +4,6 @@ import dev.stillframe.core.app.Allowance;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.cache.RowCache;
-import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.metrics.Counter;
@@ -40,19 +39,15 @@ final class Results {
     private final Map<ServiceMethod, Yield> yields = new HashMap<>();
     private final Encoder scratch = new Encoder();
     private final Allowance allowance = new Allowance(0, 0);
-    private Catalog newest = Catalog.EMPTY;
     private long nextId;
 
     Results(long bytes) {
         this.cache = new RowCache(bytes, false);
     }
 
-    /** It would otherwise keep a release that has been replaced from being unloaded. No id is given out twice. */
-    void forgetUnless(Catalog catalog) {
-        if (catalog != newest) {
-            newest = catalog;
-            yields.clear();
-        }
+    /** Makes every result so far unreachable, since no id is given out twice. */
+    void forget() {
+        yields.clear();
     }
 
     long usedBytes() {

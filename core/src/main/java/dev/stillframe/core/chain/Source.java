@@ -2,6 +2,7 @@ package dev.stillframe.core.chain;
 
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.wire.Decoder;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ public interface Source {
     default @Nullable Decoder cached(GroupView group, byte[] key, int hash) {
         return null;
     }
+
+    /** Makes it quicker to find rows that are on this node, by seeking them all at once. */
+    default void ready(List<GuessedRow> rows, long frame) {}
 
     /** The stamp of the last change that has been heard of a table, which is named by its slot. */
     default long changedAt(int group, int table) {

@@ -1,11 +1,13 @@
 package dev.stillframe.core.fetch;
 
 import dev.stillframe.core.cache.RowCache;
+import dev.stillframe.core.cache.Warming;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.chain.Conclusion;
 import dev.stillframe.core.chain.Extras;
 import dev.stillframe.core.chain.GroupView;
+import dev.stillframe.core.chain.GuessedRow;
 import dev.stillframe.core.chain.Lookup;
 import dev.stillframe.core.chain.Question;
 import dev.stillframe.core.chain.Source;
@@ -15,9 +17,12 @@ import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.link.Hop;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.state.RowBatch;
 import dev.stillframe.core.wire.Decoder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +75,30 @@ public final class ClusterSource implements Source {
             return stirred(group.number()).cached(key, hash, group.frame());
         }
         return hasFollowed(node.group(), group.frame()) ? ownFeed().find(key, hash, group.frame()) : null;
+    }
+
+    @Override
+    public void ready(List<GuessedRow> rows, long frame) {
+        Warming warming = new Warming(rows.size());
+        for (GuessedRow row : rows) {
+            upstreams[row.group()].feed().addTo(warming, row.key(), row.hash());
+        }
+        warming.run();
+        List<GuessedRow> own = new ArrayList<>();
+        for (int i = 0; i < rows.size(); i++) {
+            if (warming.missed(i) && rows.get(i).group() == node.group()) {
+                own.add(rows.get(i));
+            }
+        }
+        AppliedBlock block = own.size() > 1 && hasFollowed(node.group(), frame) ? ledger.atFrame(frame) : null;
+        if (block != null) {
+            RowBatch batch = new RowBatch();
+            own.forEach(row -> batch.add(block.state(), row.key()));
+            batch.forEachUpTo(
+                    RowCache.MOST_ENTRY_BYTES,
+                    (value, i) ->
+                            ownFeed().remember(own.get(i).key(), own.get(i).hash(), value, frame));
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.stillframe.core.fetch;
 
 import dev.stillframe.core.cache.RowCache;
+import dev.stillframe.core.cache.Warming;
 import dev.stillframe.core.chain.GroupView;
 import dev.stillframe.core.chain.Lookup;
 import dev.stillframe.core.ledger.StateKeys;
@@ -143,6 +144,10 @@ final class Feed {
     @Nullable
     Decoder find(byte[] key, int hash, long frame) {
         return covers(frame) ? cacheOf(key).find(group, key, hash, firstStamp, frame) : null;
+    }
+
+    void addTo(Warming warming, byte[] key, int hash) {
+        warming.add(cacheOf(key), group, hash);
     }
 
     void remember(byte[] key, int hash, byte @Nullable [] row, long frame) {

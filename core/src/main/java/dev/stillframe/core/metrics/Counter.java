@@ -17,6 +17,7 @@ public enum Counter {
     ROWS_REUSED("rows that came from the cache, or from another call at the same frame"),
     ROWS_FETCHED("rows and ranges asked of other nodes"),
     ROWS_FORESEEN("rows that were fetched before a call had asked for them"),
+    ROWS_READIED("rows that were sought on this node all at once, ahead of the calls that were likely to read them"),
     ROWS_COPIED("rows that came as part of a whole small table"),
     ROWS_SERVED("rows and ranges sent to other nodes"),
     ROWS_SHIELDED("rows that this node, as a relay on a grid, served from its cache"),

@@ -42,6 +42,11 @@ public abstract class Run {
     /** Starts a call. */
     protected abstract Pending<?> start(Shard callee, ServiceMethod read, @Nullable Object argument);
 
+    /** Hears that the calls up to {@link #release} are of one method, and may begin together. */
+    protected void gather() {}
+
+    protected void release() {}
+
     /** Waits for several calls at once. */
     protected abstract Pending<?> join(List<Pending<?>> calls);
 
@@ -78,8 +83,13 @@ public abstract class Run {
 
     public final <A, R> Pending<List<R>> askEach(ReadMethod<A, R> read, List<? extends A> arguments) {
         List<Pending<?>> calls = new ArrayList<>();
-        for (A argument : arguments) {
-            calls.add(ask(read, argument));
+        gather();
+        try {
+            for (A argument : arguments) {
+                calls.add(ask(read, argument));
+            }
+        } finally {
+            release();
         }
         return cast(join(calls));
     }

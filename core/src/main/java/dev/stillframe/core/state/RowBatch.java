@@ -3,6 +3,8 @@ package dev.stillframe.core.state;
 import dev.stillframe.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds many rows at once, in any snapshots. A lone search spends most of its time waiting for memory. These descend in
@@ -33,17 +35,32 @@ public final class RowBatch {
 
     /** Writes what {@code out.optionalBytes(snapshot.get(key))} would. It is quickest in the order of the numbers. */
     public void copyValue(int number, Encoder out) {
-        int first = number - number % STRIDE;
-        if (first != descended) {
-            descend(first, Math.min(STRIDE, keys.size() - first));
-        }
-        Leaf leaf = nodes[number - first].asLeaf();
+        Leaf leaf = leafOf(number);
         int index = Page.search(leaf.page, keys.get(number));
         if (index < 0) {
             out.u8(0);
         } else {
             leaf.writeValue(index, 1, out);
         }
+    }
+
+    /** Gives each search's value, or null, with its number. It passes over values that are longer than a limit. */
+    public void forEachUpTo(int mostBytes, ObjIntConsumer<byte @Nullable []> found) {
+        for (int number = 0; number < size(); number++) {
+            Leaf leaf = leafOf(number);
+            int index = Page.search(leaf.page, keys.get(number));
+            if (index < 0 || leaf.valueLength(index) <= mostBytes) {
+                found.accept(index < 0 ? null : leaf.value(index), number);
+            }
+        }
+    }
+
+    private Leaf leafOf(int number) {
+        int first = number - number % STRIDE;
+        if (first != descended) {
+            descend(first, Math.min(STRIDE, keys.size() - first));
+        }
+        return nodes[number - first].asLeaf();
     }
 
     private void descend(int first, int count) {
