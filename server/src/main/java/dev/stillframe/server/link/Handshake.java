@@ -27,7 +27,7 @@ final class Handshake {
     static final int MAX_FRAME_BYTES = 256;
 
     private static final int MAGIC = 0x53464c4b; // SFLK
-    private static final int VERSION = 6;
+    private static final int VERSION = 7;
     private static final int NONCE_BYTES = 16;
     private static final int HELLO_BYTES = 6 * Integer.BYTES + NONCE_BYTES;
     private static final String HMAC = "HmacSHA256";
