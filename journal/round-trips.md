@@ -42,10 +42,33 @@ on with made-up values would find more keys, but would run service code on state
 Checking results was 8% of a runner, because every level of a chain walked all that lay below it, through virtual calls.
 Generated code (`91fb040`) brought that to about 4%. A cached row is now decoded where it lies, with no lookup object.
 
+## Readying rows
+
+On one group of 7, a quarter of all CPU went to finding rows: 8% in the row cache, and 15% in descents of the tree at 3.4 µs each,
+against 1 µs in a [batch](state-tree.md#batched-reads). Both are waits for memory, one row after another.
+
+| Option | Verdict |
+|---|---|
+| Halt a call that misses, and descend for all at the end of the turn | Not built. Running it and its callers again would cost what the batch saves |
+| Hold a call back until its guessed rows have come from other groups | Not built. A wrong guess would make it wait for a group that it does not need, against P8 |
+| Before the calls of an `askEach` begin, seek the rows that an earlier one read under its shard key (**kept**) | Below |
+
+New clusters ran side by side on 8 cores each, changing sides between runs, on a host whose speed varied by a third. These are
+of a first version, which learnt its tables less exactly. Most runs missed 30 ms with or without it, and some refused reads.
+
+| Layout and rate | CPU a page in µs, without and with |
+|---|---|
+| 1x3 at 9,000 or 10,000 | 248 and 229; 314 and 302; 305 and 273; 305 and 301 |
+| 3x3 at 11,000 or 13,000 | 554 and 562; 548 and 517; 495 and 479 |
+
+So it saves about 6% in one group, and 3% in three. We had expected 12% in one. A batch of a page's ten missing rows still cost half
+of what lone descents did, perhaps because each miss here is also a miss of the TLB.
+
 ## What is left
 
 - A row of the runner's own group took a descent of the tree, 2.6% of the cluster, and every search made ten scans. Both are
   [now cached](result-reuse.md).
 - Between 0.4 and 0.7 million rows a second were still being copied in these runs, and 0.16 million at `ae4a42d`. We expected
   none. Runners that come and
-  go at the end of the line are the likely cause, and it was not traced.
+  go at the end of the line are the likely cause. On 5 groups of 3, a runner's log showed each table copied once, within its first
+  20 s, but for one of eight rows.
