@@ -3,7 +3,7 @@
 ## The problem
 
 84 nodes on one machine spend most of it [waking up](warm-up.md#84-nodes-on-one-machine). A node that runs no pages was scheduled
-about 950 times a second, for 110 µs each time, and its profile is flat: sending is 12%, and nothing else is over 7%. We had put that
+about 950 times a second, for 110 µs each time, and the cluster's profile is flat: sending, the largest item, is 12%. We had put that
 down to 84 JVMs sharing no code. But Linux also wakes a thread on whichever core is idle, so a turn seldom finds even its own last
 turn in the core's cache. With every process tied to one core from outside, the same cluster took 13 to 14 cores, not 19 to 20.
 
@@ -41,8 +41,8 @@ else lives there, so runners keep meeting. Placing by measured load needs one pa
 
 ## Wrong guesses
 
-- **The cluster was short of CPU at 8,000 pages a second.** It takes 19 to 20 cores at 8,000, at 12,000 and at 24,000, since nodes
-  simply wake less often as they get less. What rises is the latency: at 24,000 the p99 was 50 to 75 ms at best, with or without home cores.
+- **The cluster was short of CPU at 8,000 pages a second.** It takes 19 to 20 cores at 8,000 and at 12,000, and 20 to 23 at 24,000, since nodes
+  simply wake less often as they get less. What rises is the latency: at 24,000 the p99 was 50 to 60 ms at best, with or without home cores.
 - **Cheaper wake-ups would cut the CPU in proportion.** At 2,000 pages a second, on the quick compiler alone, a wake-up fell from 200 to
   130 µs, and nodes woke a third more often.
 
