@@ -19,15 +19,19 @@ public record GuessedRow(int group, byte[] key, int hash) {
             return shardKey != null
                     && key != null
                     && shardKey.getClass() == key.getClass()
-                    && call.invocation.shard().program() == table.service().program()
+                    && isOfRelease(call, table)
                     && Arrays.equals(table.key().toBytes(shardKey), table.key().toBytes(key));
         } catch (BadValueException _) {
             return false;
         }
     }
 
+    /** The tables are of one release. During an upgrade, a call may run another, and then nothing is guessed. */
     static void addUnderShardKey(Call call, List<TableType> tables, List<GuessedRow> rows) {
         Object key = shardKeyOf(call);
+        if (tables.isEmpty() || !isOfRelease(call, tables.getFirst())) {
+            return;
+        }
         try {
             for (int i = 0; key != null && i < tables.size(); i++) {
                 TableType table = tables.get(i);
@@ -40,6 +44,10 @@ public record GuessedRow(int group, byte[] key, int hash) {
         } catch (BadValueException | IllegalArgumentException _) {
             // The shard key makes no key of a table. A callee will be told so if it tries.
         }
+    }
+
+    private static boolean isOfRelease(Call call, TableType table) {
+        return call.invocation.shard().program() == table.service().program();
     }
 
     private static @Nullable Object shardKeyOf(Call call) {

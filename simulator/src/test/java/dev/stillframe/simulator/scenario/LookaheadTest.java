@@ -12,11 +12,13 @@ import org.junit.jupiter.api.Test;
 
 /** Rows that are readied for the calls of one {@code askEach} change only the time. */
 class LookaheadTest {
-    private static final byte[] JAR = TestJars.compile("""
-            @Application(name = "shop", services = {Items.class, Stock.class}) class Shop {}
+    private static final String SOURCE = """
+            @Application(name = "shop", services = {Items.class, Stock.class, Bins.class}) class Shop {}
 
             @Service(name = "items") class Items {
                 @Exposed public static List<Integer> page(Read cx, List<Integer> ids) { return cx.askEach(Items::show, ids).get(); }
+
+                @Exposed public static List<Integer> spread(Read cx, List<Integer> ids) { return cx.askEach(Bins::count, ids).get(); }
 
                 public static int show(Read cx, @ShardKey int id) { return id < 0 ? -1 : cx.call(Stock::level, id); }
 
@@ -25,6 +27,12 @@ class LookaheadTest {
                     var ids = new ArrayList<Object>(List.of(1, 2, "three"));
                     try { return cx.askEach(Items::show, (List<Integer>) (List<?>) ids).get().size(); } catch (RuntimeException e) { return -1; }
                 }
+            }
+
+            @Service(name = "bins", shards = 2) class Bins {
+                static final Table<Integer, Integer> COUNTS = Table.of("counts", Integer.class, Integer.class);
+
+                public static int count(Read cx, @ShardKey int id) { return cx.get(COUNTS, id).orElse(0); }
             }
 
             @Service(name = "stock") class Stock {
@@ -39,7 +47,9 @@ class LookaheadTest {
 
                 private static int unit(int id) { return id % 10 == 0 ? 20_000 : 1; }
             }
-            """);
+            """;
+
+    private static final byte[] JAR = TestJars.compile(SOURCE);
 
     private final Stage stage = new Stage(JAR, 2);
 
@@ -78,6 +88,19 @@ class LookaheadTest {
         assertThat(stage.count(Counter.ROWS_FETCHED)).isEqualTo(fetched);
         assertThat(page.outcome()).isEqualTo("[-1,-1,-1]");
         assertThat(page.body().get("heights")).hasSize(1);
+    }
+
+    @Test
+    void callsBeginThoughTheirGroupsRunDifferentReleases() {
+        stage.upgradeAllBut(0, TestJars.compile(SOURCE.replace("orElse(0)", "orElse(1)")));
+
+        for (int again = 0; again < 3; again++) {
+            Stage.Reply counts = stage.read(0, "items.spread", List.of(1, 2, 3, 4, 5, 6, 7, 8));
+
+            assertThat(counts.result().valueStream().map(count -> count.asInt()))
+                    .hasSize(8)
+                    .contains(0, 1);
+        }
     }
 
     @Test
