@@ -77,6 +77,24 @@ class RegressionTest {
     }
 
     @Test
+    void aReadWhoseFrameHasLeftAWindowRunsAgainThoughItsOwnGroupIsBetweenLeaders() {
+        start(2, 3, Limits.DEFAULTS.with(Limit.SNAPSHOT_WINDOW_MS, 100));
+        int leader = cluster.awaitLeader(0).node();
+        cluster.isolate(node -> node == leader);
+
+        List<Response> reads = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            cluster.submit(3, request("cell-1", new Argument.Put("a", "v" + i)), _ -> {});
+            var unread = new Argument.Walk(List.of("k" + i), null, List.of());
+            cluster.submit((leader + 1) % 3, request("cell-1", unread), reads::add);
+            runFor(15 * MILLISECOND);
+        }
+        cluster.await("the reads", () -> reads.size() == 20);
+
+        assertThat(reads).hasOnlyElementsOfType(Answer.class);
+    }
+
+    @Test
     void fullQueuesInARingStillDrain() {
         start(1, 1, Limits.DEFAULTS.with(Limit.QUEUED_MESSAGES, 1));
         List<String> loops = Collections.nCopies(5, "cell-0");

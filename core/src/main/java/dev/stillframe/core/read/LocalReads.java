@@ -12,6 +12,7 @@ import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.chain.Extras;
 import dev.stillframe.core.chain.Terms;
 import dev.stillframe.core.chain.Trail;
+import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.metrics.Counter;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class LocalReads {
     /** How often a read runs again at a later frame, when a group could not serve the first. See also {@link PaidRounds}. */
     private static final int MOST_RERUNS = 1;
+
+    /** An idle group seals a frame within about this time. */
+    private static final long RERUN_AGE_MICROS = 250_000;
 
     static final int NO_WITNESS = -1;
 
@@ -107,8 +111,8 @@ public final class LocalReads {
                     } else if (failure.code() == Code.UNAVAILABLE
                             && run.mayRerun(reruns)
                             && node.now() < run.deadlineAt()
-                            && ledger.certified().stamp() > frame) {
-                        start(run, ledger.certified().stamp(), witness, reruns + 1);
+                            && recentFrame() > frame) {
+                        start(run, recentFrame(), witness, reruns + 1);
                     } else if (failure.code() == Code.DEADLINE) {
                         String why = failure.message() + " (" + request.describeDeadline(node.limits()) + ")";
                         run.done().accept(new Failure(Code.DEADLINE, why));
@@ -116,6 +120,12 @@ public final class LocalReads {
                         run.done().accept(failure);
                     }
                 });
+    }
+
+    /** One that every group still keeps. This group's last stamp is not, if it is between leaders. */
+    private long recentFrame() {
+        long ageMicros = Math.min(RERUN_AGE_MICROS, node.limits().micros(Limit.SNAPSHOT_WINDOW_MS) / 2);
+        return Math.max(ledger.certified().stamp(), node.clock().now() - ageMicros);
     }
 
     private static Extras extrasOf(Request request, @Nullable PaidRounds rounds) {
