@@ -46,4 +46,8 @@ else lives there, so runners keep meeting. Placing by measured load needs one pa
 - **Cheaper wake-ups would cut the CPU in proportion.** At 2,000 pages a second, on the quick compiler alone, a wake-up fell from 200 to
   130 µs, and nodes woke a third more often.
 
-A new crowd still needs about two minutes of load before its compilers are done, and this does not change that.
+## A new crowd
+
+It still needs about two minutes of load before its compilers are done, and home cores do not change that. On 28 cores of a slow host, at
+6,000 pages a second, new clusters with and without them both failed most pages for 25 s. Over the 50 s after the warm-up their p50s were 55
+and 48 ms, and their p99s 815 and 926, once each.

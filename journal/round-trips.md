@@ -64,6 +64,10 @@ of a first version, which learnt its tables less exactly. Most runs missed 30 ms
 So it saves about 6% in one group, and 3% in three. We had expected 12% in one. A batch of a page's ten missing rows still cost half
 of what lone descents did, perhaps because each miss here is also a miss of the TLB.
 
+**A guess can do harm by throwing.** The calls of one `askEach` may run two releases during an upgrade, and looking up one's table in the
+other's placement threw before any of them had begun, so the read waited out its deadline. The simulator's application has no `askEach`. The
+independent recorder found it, and so did one of the verifier's tests.
+
 ## What is left
 
 - A row of the runner's own group took a descent of the tree, 2.6% of the cluster, and every search made ten scans. Both are

@@ -143,6 +143,10 @@ The set from 9,700,001, at `28482a1`, found four more lapses of P8, and no wrong
 | 9717865, 9757691 | A fetch that was refused as too old left its group marked as in trouble. 1.5 s later another read gave up at its first retry | `78c28b8` |
 | 9720387, 9778601 | A keyless update's receipt expires by the cluster clock. That jumped by minutes while the update's leader failed, so the next leader could not tell whether it had run | [Receipts outlive a leap](#receipts-and-a-leap-of-the-clock) |
 
+The set from 10,100,001, at `61048cb`, found one more, with a window of 400 ms. In seed 10136858 a follower whose leader was cut off picked a
+frame that had left another group's window. A read runs again only at a later frame, and its own stalled group had none to offer. It now
+takes one from the cluster clock (`4674a5e`).
+
 ## Receipts and a leap of the clock
 
 A keyless update is named by the stamp at which it expires, and each block forgot the receipts that its own stamp had
