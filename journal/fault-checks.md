@@ -150,6 +150,10 @@ ran side by side, once each, for 30 s after 30 s of warm-up:
 | 1x3 at 8,000: without, with | 244, 250 | 7.9, 15.8 | Passed; **failed**, with a p99 of 67 ms in one second |
 | 3x3 at 10,000: without, with | 525, 517 | 18.3, 19.1 | Both passed |
 
+It now takes one page at a time, and leaves a heap under 128 MiB alone, which spares 84 idle nodes 0.1 cores, and each some 35 MiB. Thread by thread, on 1x3 at
+9,000, it took about 22 s of CPU for three heaps of 2 GiB, all within the first 40 s of load or so, and nothing after. In that pair the cluster with it passed
+`peak.toml` (p99 13 ms) and the one without failed (46 ms), so the failure above may have been the host's.
+
 It was kept because 300 ms through faults is the line, and 30 ms the goal. A run of both files on 84 machines should decide.
 
 At 8,000 pages a second on one machine, where heaps are only 343 MB, the kills cost 99 requests at `6bc580d`, which failed with 98.86%

@@ -226,3 +226,17 @@ nothing of either commit**. Each cell has three runs, and ∞ means that over 1%
 |---|---|---|---|---|
 | `3b77cdd` | 491, 206, 52 | ∞, 283, 25 | ∞, 12, 30 | ∞, ∞, ∞ |
 | `28482a1` | 295, 261, 577 | 262, 92, ∞ | ∞, ∞, ∞ | 11, ∞, 97 |
+
+## Seven replicas of one group
+
+One group of 3 cannot reach MongoDB's rate, and five groups pay for fetching. Seven replicas of one group avoid both, and pay for applying each update
+seven times, which was 9% of their CPU. A first run, at `3c1e6b9`, served 21,000 at 250 µs with a p99 of 13 ms, which is 2.2 times merged MongoDB.
+
+**It did not repeat.** In turn with MongoDB at `4674a5e`, a page cost 281 to 319 µs and the p99 missed 30 ms all three times, so
+[the docs](../docs/peers.md) give 1.8, at 18,000. A node's one thread is 60 to 76% busy at that rate on a quick host, and has nothing in hand for a slow one.
+A pointer chase through 4 MB took about 180 ns a step before each of those runs, against 20 to 50 at the host's best. MongoDB lost about 5% to
+that, and spreads its work over threads.
+
+The code between the two commits is probably not the cause. Side by side on one group of 3 at 8,000, after 50 s of warm-up, a page cost 314 µs at
+`3c1e6b9` and 304 at `4674a5e`. After only 35 s it cost 280 and 337, probably since the later one was still [moving to huge pages](fault-checks.md#closing-sooner).
+Each is one run.
