@@ -62,6 +62,20 @@ more cores.
 No flag sets the director's rate. A large timer slack, inherited from the launcher, would slow it, but also the JVM's waits
 at safepoints, so that was not tried.
 
+## On a slow host
+
+Later runs missed the goal. These are in the third minute, with no application, once each. The director's work is the same in all, 100
+wake-ups a second for each node, so its column shows the host's speed: it was 0.16 above.
+
+| Commit | Compilers | Cores given | In all | Nodes' threads | Director | Syncs | Huge pages | Resident, MiB |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `3c1e6b9` | Both | 10 | 1.37 | 0.57 | 0.38 | 0.11 | 0.11 | 168 |
+| `3c1e6b9` | The quick one | 10 | 1.12 | 0.42 | 0.39 | 0.09 | 0.11 | 158 |
+| `4674a5e`, which leaves small heaps on small pages | Both | 32 | 1.60 | 0.74 | 0.54 | 0.17 | 0 | 131 |
+
+The first two fell to 1.08 and 0.85 by the fifth minute, when their memory was measured. So the optimising compiler costs an idle crowd about a
+quarter of a core while code is still being profiled, huge pages cost a tenth, and the rest of the miss follows the host.
+
 ## Not done
 
 Idle blocks are still synced, four a second. Sealing less often would make every idle group look silent, since the hold is
