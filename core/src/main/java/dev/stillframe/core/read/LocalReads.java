@@ -13,6 +13,7 @@ import dev.stillframe.core.chain.Extras;
 import dev.stillframe.core.chain.Terms;
 import dev.stillframe.core.chain.Trail;
 import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.frame.Seals;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.metrics.Counter;
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class LocalReads {
     /** How often a read runs again at a later frame, when a group could not serve the first. See also {@link PaidRounds}. */
     private static final int MOST_RERUNS = 1;
-
-    /** An idle group seals a frame within about this time. */
-    private static final long RERUN_AGE_MICROS = 250_000;
 
     static final int NO_WITNESS = -1;
 
@@ -124,7 +122,7 @@ public final class LocalReads {
 
     /** One that every group still keeps. This group's last stamp is not, if it is between leaders. */
     private long recentFrame() {
-        long ageMicros = Math.min(RERUN_AGE_MICROS, node.limits().micros(Limit.SNAPSHOT_WINDOW_MS) / 2);
+        long ageMicros = Math.min(Seals.IDLE_MICROS, node.limits().micros(Limit.SNAPSHOT_WINDOW_MS) / 2);
         return Math.max(ledger.certified().stamp(), node.clock().now() - ageMicros);
     }
 
