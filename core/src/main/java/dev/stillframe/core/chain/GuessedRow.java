@@ -29,12 +29,11 @@ public record GuessedRow(int group, byte[] key, int hash) {
     /** The tables are of one release. During an upgrade, a call may run another, and then nothing is guessed. */
     static void addUnderShardKey(Call call, List<TableType> tables, List<GuessedRow> rows) {
         Object key = shardKeyOf(call);
-        if (tables.isEmpty() || !isOfRelease(call, tables.getFirst())) {
+        if (key == null || tables.isEmpty() || !isOfRelease(call, tables.getFirst())) {
             return;
         }
         try {
-            for (int i = 0; key != null && i < tables.size(); i++) {
-                TableType table = tables.get(i);
+            for (TableType table : tables) {
                 ServiceType service = table.service();
                 Shard shard =
                         call.invocation.shard().placement().shardsOf(service).get(service.shardOf(table.key(), key));
