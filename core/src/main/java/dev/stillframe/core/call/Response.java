@@ -6,13 +6,20 @@ import dev.stillframe.core.wire.Encoder;
 /** How a {@link Request} ended. */
 public sealed interface Response permits Answer, Failure {
     static Response read(Decoder in) {
-        return in.bool() ? new Answer(in.bytes()) : Failure.read(in);
+        if (in.bool()) {
+            return new Answer(in.bytes());
+        }
+        Failure failure = Failure.read(in);
+        return new Failure(failure.code(), failure.message(), in.optionalString());
     }
 
     static void write(Response response, Encoder out) {
         switch (response) {
             case Answer answer -> out.bool(true).bytes(answer.json());
-            case Failure failure -> failure.write(out.bool(false));
+            case Failure failure -> {
+                failure.write(out.bool(false));
+                out.optionalString(failure.position());
+            }
         }
     }
 }

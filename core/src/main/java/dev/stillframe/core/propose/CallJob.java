@@ -170,23 +170,26 @@ final class CallJob implements Job {
     }
 
     private void reply(Receipt receipt) {
+        Json.Writer position = out -> {
+            Heights heights = new Heights(0);
+            heights.add(node.group(), receipt.height());
+            leading.tokens().writeJson(heights, receipt.stamp(), out);
+            if (receipt.reads() != null) {
+                receipt.reads().writeJson(out);
+            }
+        };
         leading.seals().want(receipt.stamp());
         leading.replies()
                 .hold(
                         ticket,
                         receipt.stamp(),
                         switch (receipt.result()) {
-                            case Failure thrown -> thrown;
+                            case Failure thrown -> thrown.at(position);
                             case Result.Value value ->
                                 new Answer(Json.object(out -> {
-                                    Heights heights = new Heights(0);
-                                    heights.add(node.group(), receipt.height());
                                     out.writeFieldName("result");
                                     out.writeRawValue(new String(value.bytes(), StandardCharsets.UTF_8));
-                                    leading.tokens().writeJson(heights, receipt.stamp(), out);
-                                    if (receipt.reads() != null) {
-                                        receipt.reads().writeJson(out);
-                                    }
+                                    position.write(out);
                                 }));
                         });
     }

@@ -103,6 +103,8 @@ public final class LocalReads {
                         startAfterBarrier(witness, run, frame, NO_WITNESS, reruns);
                     } else if (failure == null) {
                         reply(request, chain, run.done());
+                    } else if (failure.wasThrown()) {
+                        run.done().accept(failure.at(out -> tokens.writeJson(chain.heights(), frame, out)));
                     } else if (failure.code() == Code.NOT_FOUND && reruns == 0 && !isFresh(request)) {
                         // The frame may be from just before an acknowledged deployment. A fresh one is not.
                         startAfterBarrier(node.group(), run, frame, witness, 1);

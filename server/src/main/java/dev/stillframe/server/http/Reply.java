@@ -44,7 +44,7 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
     public static Reply of(Response response) {
         return switch (response) {
             case Answer answer -> json(answer.json());
-            case Failure failure -> failure(failure.code(), failure.message());
+            case Failure failure -> failure(statusOf(failure.code()), failure);
         };
     }
 
@@ -54,11 +54,17 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
 
     /** For a failure that HTTP has a more exact status for than its code's. */
     public static Reply failure(int status, Code code, String message) {
+        return failure(status, new Failure(code, message));
+    }
+
+    private static Reply failure(int status, Failure failure) {
         var body = new StringBuilder("{\"error\":{\"code\":\"")
-                .append(code.label())
+                .append(failure.code().label())
                 .append("\",\"message\":\"");
-        JsonStringEncoder.getInstance().quoteAsString(message, body);
-        return new Reply(status, JSON, body.append("\"}}").toString().getBytes(UTF_8));
+        JsonStringEncoder.getInstance().quoteAsString(failure.message(), body);
+        String position = failure.position();
+        body.append(position == null ? "\"}}" : "\"}," + position.substring(1));
+        return new Reply(status, JSON, body.toString().getBytes(UTF_8));
     }
 
     static int statusOf(Code code) {

@@ -97,7 +97,8 @@ final class CallRoute {
             return new Failure(
                     Code.SERVICE_ERROR,
                     request.service() + "." + request.method()
-                            + " met a bug in a service. The node's log has the exception, and a key made with --proofs is shown it");
+                            + " met a bug in a service. The node's log has the exception, and a key made with --proofs is shown it",
+                    failure.position());
         }
         return response;
     }
