@@ -14,9 +14,12 @@ import dev.stillframe.core.host.Host;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.metrics.Counters;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.read.Lane;
 import dev.stillframe.core.submit.Deployer;
 import dev.stillframe.core.survey.Survey;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,7 @@ public final class Replica {
     private final Replication replication;
     private final Dispatcher dispatcher;
     private final Rounds rounds;
+    private final List<Lane> lanes = new ArrayList<>();
     private @Nullable Runnable drained;
     private long drainUntil;
 
@@ -84,6 +88,20 @@ public final class Replica {
         }
     }
 
+    /**
+     * Opens a lane for one thread. Call it before the first turn: a replica with no lanes runs reads in its own turns, as
+     * in a simulation. Any thread may call the two wakers, which must only ask for a turn.
+     */
+    public Lane openLane(Runnable wakeLane, Runnable wakeReplica) {
+        lanes.add(new Lane(this::submit, wakeLane, wakeReplica));
+        return lanes.getLast();
+    }
+
+    /** Opens the one lane to which the others hand their long reads. It takes no clients' connections. */
+    public Lane openSlowLane(Runnable wakeLane, Runnable wakeReplica) {
+        return openLane(wakeLane, wakeReplica);
+    }
+
     /** Checks a jar, and installs or upgrades it in every group. */
     public void deploy(byte[] jar, int spread, Consumer<Response> done) {
         new Deployer(node, protocols.submissions, protocols.tokens).deploy(jar, spread, done);
@@ -108,6 +126,7 @@ public final class Replica {
         }
         replication.absorb(protocols.chains, protocols.tokens);
         protocols.rowServer.turn();
+        lanes.forEach(Lane::forward);
         protocols.reads.turn();
         protocols.updates.turn();
         rounds.advance();
