@@ -96,7 +96,7 @@ public final class Catalogs {
     private Loaded load(Release release, byte[] jar) {
         try {
             Program program = node.host().load(jar, release.spread());
-            return new Loaded(new Placement(release, program, node.topology().groups()), "");
+            return new Loaded(new Placement(release, program, node.topology().foundingGroups()), "");
         } catch (InvalidApplication e) {
             String problem = "application " + release.application() + " cannot be loaded: " + e.getMessage();
             LOG.error("{}", problem);

@@ -1,20 +1,104 @@
 package dev.stillframe.core.cluster;
 
-/**
- * What one replica is told at its start.
- *
- * @param self its node number
- * @param tokenSecret the cluster's secret, which authenticates tokens
- * @param signingKey its 32-byte Ed25519 private key
- * @param heapBytes the heap that the limits' shares refer to
- */
-public record Settings(
-        Topology topology, int self, Limits limits, byte[] tokenSecret, byte[] signingKey, long heapBytes) {
+/** What one node is told at its start. Only its topology changes later. Any thread may read it. */
+public final class Settings {
     /** What a log keeps behind a checkpoint, and what it may hold uncommitted, in {@link #logUnitBytes}. */
     public static final int LOG_TAIL_UNITS = 8;
 
     public static final int UNCOMMITTED_UNITS = 16;
 
+    private static final int LEAST_GROUP_ROOM = 64;
+    private static final int LEAST_NODE_ROOM = 512;
+
+    private final int self;
+    private final Limits limits;
+    private final byte[] tokenSecret;
+    private final byte[] signingKey;
+    private final long heapBytes;
+    private final long storeBytes;
+    private final int groupRoom;
+    private final int nodeRoom;
+    private volatile Topology topology;
+
+    /** With a store of a quarter of the heap's size. */
+    public Settings(Topology topology, int self, Limits limits, byte[] tokenSecret, byte[] signingKey, long heapBytes) {
+        this(topology, self, limits, tokenSecret, signingKey, heapBytes, heapBytes / 4);
+    }
+
+    public Settings(
+            Topology topology,
+            int self,
+            Limits limits,
+            byte[] tokenSecret,
+            byte[] signingKey,
+            long heapBytes,
+            long storeBytes) {
+        this.topology = topology;
+        this.self = self;
+        this.limits = limits;
+        this.tokenSecret = tokenSecret;
+        this.signingKey = signingKey;
+        this.heapBytes = heapBytes;
+        this.storeBytes = storeBytes;
+        this.groupRoom = Math.max(LEAST_GROUP_ROOM, 2 * topology.groups());
+        this.nodeRoom = Math.max(LEAST_NODE_ROOM, 2 * topology.nodes());
+    }
+
+    /** The current one. Ask again for each use, and keep none in a field. */
+    public Topology topology() {
+        return topology;
+    }
+
+    /** Every group's number is below this for as long as the node runs, so it is the size for an array of groups. */
+    public int groupRoom() {
+        return groupRoom;
+    }
+
+    /** The same for nodes. */
+    public int nodeRoom() {
+        return nodeRoom;
+    }
+
+    /** Its node number. */
+    public int self() {
+        return self;
+    }
+
+    public Limits limits() {
+        return limits;
+    }
+
+    /** The cluster's secret, which authenticates tokens. */
+    public byte[] tokenSecret() {
+        return tokenSecret;
+    }
+
+    /** Its 32-byte Ed25519 private key. */
+    public byte[] signingKey() {
+        return signingKey;
+    }
+
+    /** The heap that the limits' shares refer to. */
+    public long heapBytes() {
+        return heapBytes;
+    }
+
+    /** The most that its store of rows may take, outside the heap. */
+    public long storeBytes() {
+        return storeBytes;
+    }
+
+    /** False for a reader with no vote. */
+    public boolean hasGroup() {
+        return group() != Topology.NO_GROUP;
+    }
+
+    /** It may gain or lose the role while it runs. */
+    public boolean isReader() {
+        return topology.isReader(self);
+    }
+
+    /** {@link Topology#NO_GROUP} for a reader with no vote. */
     public int group() {
         return topology.groupOf(self);
     }

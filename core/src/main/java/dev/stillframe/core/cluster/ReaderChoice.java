@@ -1,0 +1,59 @@
+package dev.stillframe.core.cluster;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** How many readers a cluster has unless told otherwise, and which followers they are. */
+public final class ReaderChoice {
+    /** A few busy readers cost far less than many idle ones, since each follows every change of every group. */
+    private static final int HOSTS_FOR_EACH = 8;
+
+    /** So that reads have somewhere to go while one is down. */
+    private static final int LEAST = 2;
+
+    private static final int MOST = 24;
+
+    private ReaderChoice() {}
+
+    public static int usualCount(Topology topology, int hosts) {
+        int count = Math.clamp(Math.ceilDiv(hosts, HOSTS_FOR_EACH), LEAST, MOST);
+        return Math.min(count, candidates(topology).size());
+    }
+
+    /**
+     * Gives the role to this many more followers, or to all that are left. Each is on the host, then in the group, and
+     * then of the replica number, that has the fewest readers so far. Hosts with the fewest leaders come first.
+     */
+    public static Topology addFollowers(Topology topology, int count, IntFunction<?> hostOf) {
+        List<Integer> leaders = topology.groupNumbers().stream()
+                .map(group -> topology.node(group, topology.preferredLeader(group)))
+                .toList();
+        List<Integer> readers = new ArrayList<>(topology.readers());
+        List<Integer> left = new ArrayList<>(candidates(topology));
+        Comparator<Integer> best = fewest(readers, hostOf)
+                .thenComparing(fewest(readers, topology::groupOf))
+                .thenComparing(fewest(leaders, hostOf))
+                .thenComparing(fewest(readers, topology::replicaOf));
+        for (int added = 0; added < count && !left.isEmpty(); added++) {
+            Integer chosen = left.stream().min(best).orElseThrow();
+            left.remove(chosen);
+            readers.add(chosen);
+        }
+        return topology.withReaders(readers);
+    }
+
+    private static List<Integer> candidates(Topology topology) {
+        return topology.nodeNumbers().stream()
+                .filter(node -> !topology.isReader(node))
+                .filter(node -> topology.replicaOf(node) != topology.preferredLeader(topology.groupOf(node)))
+                .toList();
+    }
+
+    private static Comparator<Integer> fewest(List<Integer> among, IntFunction<?> trait) {
+        return Comparator.comparingLong(node -> among.stream()
+                .filter(other -> trait.apply(other).equals(trait.apply(node)))
+                .count());
+    }
+}
