@@ -1,9 +1,11 @@
 package dev.stillframe.core.replica;
 
 import dev.stillframe.core.backup.Pins;
+import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.fetch.ClusterSource;
 import dev.stillframe.core.fetch.RowServer;
+import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
@@ -11,6 +13,7 @@ import dev.stillframe.core.proof.Proofs;
 import dev.stillframe.core.read.LocalReads;
 import dev.stillframe.core.read.Pool;
 import dev.stillframe.core.read.Reads;
+import dev.stillframe.core.submit.Command;
 import dev.stillframe.core.submit.Submissions;
 import dev.stillframe.core.submit.Updates;
 import dev.stillframe.core.survey.Survey;
@@ -24,6 +27,7 @@ final class Protocols {
     final Chains chains;
     final RowServer rowServer;
     final Submissions submissions;
+    final Frames frames;
     final Updates updates;
     final Pool pool;
     final Reads reads;
@@ -45,6 +49,15 @@ final class Protocols {
                 node.host()::monotonicMicros,
                 node.host().serviceLog());
         this.submissions = new Submissions(node, replication.leaders, replication.horizon, source::steadyReplica);
+        this.frames = new Frames(
+                node,
+                replication.horizon,
+                (deadlineAt, done) -> submissions.submit(
+                        node.group(),
+                        new Command.Barrier(),
+                        0,
+                        deadlineAt,
+                        (response, stamp) -> done.accept(response instanceof Answer ? stamp : -1)));
         this.updates = new Updates(node, ledger, replication.catalogs, replication.horizon, tokens, submissions);
         this.pins = new Pins(node, ledger, replication::isServing);
         this.proofs = new Proofs(node, ledger, tokens, replication::isServing);

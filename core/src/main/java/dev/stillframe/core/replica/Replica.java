@@ -125,6 +125,7 @@ public final class Replica {
             receive(node.self(), own, 0, own.length);
         }
         replication.absorb(protocols.chains, protocols.tokens);
+        protocols.frames.turn();
         protocols.rowServer.turn();
         lanes.forEach(Lane::forward);
         protocols.reads.turn();
