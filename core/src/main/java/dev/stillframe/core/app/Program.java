@@ -2,7 +2,7 @@ package dev.stillframe.core.app;
 
 import dev.stillframe.api.Table;
 import dev.stillframe.core.codec.Codecs;
-import dev.stillframe.core.sandbox.Control;
+import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.Sandbox;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -11,7 +11,7 @@ import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One version of an application, in a class loader of its own. Any thread may load it, and then one thread uses it. */
+/** One version of an application, in a class loader of its own. Any number of threads may use it at once. */
 public final class Program {
     private final String name;
     private final Sandbox sandbox;
@@ -69,7 +69,7 @@ public final class Program {
      * the run is halted already, this throws an error that must be left to reach {@link ServiceMethod#run}.
      */
     public void halt() {
-        sandbox.control().halt();
+        Meter.current().halt();
     }
 
     /**
@@ -90,11 +90,11 @@ public final class Program {
 
     /** The steps that the innermost run has left. */
     public long stepsLeft() {
-        return sandbox.control().steps();
+        return Meter.current().steps();
     }
 
     public long bytesLeft() {
-        return sandbox.control().bytes();
+        return Meter.current().bytes();
     }
 
     /** What the innermost run has spent since it had this much left, or null if no service code has run. */
@@ -108,16 +108,12 @@ public final class Program {
      */
     public void charge(@Nullable Cost cost) {
         if (cost != null) {
-            sandbox.control().pay(cost.steps(), cost.bytes());
+            Meter.charge(cost.steps(), cost.bytes());
         }
     }
 
     Codecs codecs() {
         return codecs;
-    }
-
-    Control control() {
-        return sandbox.control();
     }
 
     @Override

@@ -9,9 +9,9 @@ import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.UnsupportedTypeException;
-import dev.stillframe.core.sandbox.Control;
 import dev.stillframe.core.sandbox.Entry;
 import dev.stillframe.core.sandbox.Faults;
+import dev.stillframe.core.sandbox.Meter;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Locale;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A read, an update or a callback of a service, ready to run. */
 public final class ServiceMethod {
     /** What {@link #run} returns if it was halted or ran out of its allowance. */
-    public static final Object HALTED = Control.HALTED;
+    public static final Object HALTED = Meter.HALTED;
 
     private static final Pattern WORD_START = Pattern.compile("(?<=[a-z0-9])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])");
 
@@ -36,7 +36,7 @@ public final class ServiceMethod {
     record Key(String component, KeyCodec codec) {}
 
     private final ServiceType service;
-    private final Control control;
+
     private final Entry entry;
     private final String name;
     private final Kind kind;
@@ -57,7 +57,7 @@ public final class ServiceMethod {
         RecordComponent component = signature.keyComponent();
         Class<?> keyType = signature.keyType();
         this.service = service;
-        this.control = service.program().control();
+
         this.entry = entry;
         this.name = signature.name();
         this.kind = signature.kind();
@@ -104,7 +104,7 @@ public final class ServiceMethod {
      */
     public @Nullable Object run(
             Context cx, @Nullable Object argument, @Nullable Outcome<?> outcome, Allowance allowance) {
-        return control.run(entry, cx, argument, outcome, allowance.balance);
+        return Meter.current().run(entry, cx, argument, outcome, allowance.balance);
     }
 
     public ServiceType service() {

@@ -5,19 +5,25 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.state.Rows;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Loads the code that deployments name, away from the replica's thread, from the jars in its group's state. */
+/**
+ * Loads the code that deployments name, away from the replica's thread, from the jars in the newest state. Only
+ * {@link #ifLoaded} and {@link #latest} may be called from other threads.
+ */
 public final class Catalogs {
     private static final Logger LOG = LoggerFactory.getLogger(Catalogs.class);
     private static final int KEPT = 16;
@@ -25,18 +31,38 @@ public final class Catalogs {
     /** A load that has ended, one way or the other. */
     private record Loaded(@Nullable Placement placement, String problem) {}
 
+    /** The newest rows that a node has, of its own group or of one that it follows. */
+    @FunctionalInterface
+    public interface NewestRows {
+        byte @Nullable [] get(byte[] key);
+    }
+
     private final Node node;
-    private final Ledger ledger;
+    private final NewestRows newest;
     private final byte[] deploymentKey = Deployment.key();
     private final LinkedHashMap<Release, Loaded> loaded = new LinkedHashMap<>(KEPT, 0.75f, true);
-    private final LinkedHashMap<Deployment, Catalog> catalogs = new LinkedHashMap<>();
+    private final Map<ByteBuffer, Catalog> catalogs = new ConcurrentHashMap<>();
     private final Set<Release> loading = new HashSet<>();
     private byte @Nullable [] lastRow;
-    private Catalog lastCatalog = Catalog.EMPTY;
+    private volatile Catalog lastCatalog = Catalog.EMPTY;
 
     public Catalogs(Node node, Ledger ledger) {
+        this(node, key -> ledger.tip().state().get(key));
+    }
+
+    public Catalogs(Node node, NewestRows newest) {
         this.node = node;
-        this.ledger = ledger;
+        this.newest = newest;
+    }
+
+    /** From any thread, with no lock. Null until the replica's thread has had the row's code from {@link #of}. */
+    public @Nullable Catalog ifLoaded(byte @Nullable [] row) {
+        return row == null ? Catalog.EMPTY : catalogs.get(ByteBuffer.wrap(row));
+    }
+
+    /** From any thread: what {@link #of} or {@link #newest} last gave. A guess, until a frame confirms it. */
+    public Catalog latest() {
+        return lastCatalog;
     }
 
     /** The code that a state runs, or null until it is loaded. */
@@ -49,9 +75,9 @@ public final class Catalogs {
         if (Arrays.equals(row, lastRow)) {
             return lastCatalog;
         }
-        Deployment deployment = Deployment.of(row);
-        Catalog catalog = catalogs.get(deployment);
+        Catalog catalog = ifLoaded(row);
         if (catalog == null) {
+            Deployment deployment = Deployment.of(row);
             List<Placement> placements = deployment.releases().stream()
                     .flatMap(release -> Stream.ofNullable(placement(release)))
                     .toList();
@@ -59,7 +85,7 @@ public final class Catalogs {
                 return null;
             }
             catalog = new Catalog(placements);
-            keep(catalogs, deployment, catalog);
+            catalogs.put(ByteBuffer.wrap(row), catalog);
         }
         lastRow = row;
         lastCatalog = catalog;
@@ -68,7 +94,7 @@ public final class Catalogs {
 
     /** The code at the tip if it is loaded, or else the last that was used. A guess, until a frame confirms it. */
     public Catalog newest() {
-        return Objects.requireNonNullElse(of(ledger.tip().state()), lastCatalog);
+        return Objects.requireNonNullElse(of(newest.get(deploymentKey)), lastCatalog);
     }
 
     /** A release whose jar is installed in this group, or null until it is loaded. */
@@ -77,12 +103,16 @@ public final class Catalogs {
         if (done != null) {
             return done.placement();
         }
-        byte[] jar = loading.contains(release) ? null : Jars.find(ledger.tip().state(), release);
+        byte[] jar = loading.contains(release) ? null : newest.get(Jars.key(release));
         if (jar != null) {
             loading.add(release);
             node.host().bulkWorker().submit(() -> load(release, jar), result -> {
                 loading.remove(release);
                 keep(loaded, release, result);
+                catalogs.values()
+                        .removeIf(catalog -> !catalog.placements().stream()
+                                .map(Placement::release)
+                                .allMatch(loaded::containsKey));
             });
         }
         return null;

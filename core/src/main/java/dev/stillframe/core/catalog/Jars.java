@@ -16,7 +16,11 @@ public final class Jars {
     private Jars() {}
 
     public static byte @Nullable [] find(Rows state, Release release) {
-        return state.get(jarKey(release.application(), release.version()));
+        return state.get(key(release));
+    }
+
+    public static byte[] key(Release release) {
+        return jarKey(release.application(), release.version());
     }
 
     public static void store(Draft state, Release release, byte[] jar) {

@@ -9,6 +9,7 @@ import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.ledger.StateKeys;
 import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
 
 /** One shard of a service, or the whole of an unsharded one, in one release. */
 public final class Shard {
@@ -19,7 +20,7 @@ public final class Shard {
     private final String name;
     private final long[] tablePrefixes;
     private final Caller asCaller;
-    private long calls;
+    private final LongAdder calls = new LongAdder();
 
     Shard(Placement placement, ServiceType service, int index, int groups) {
         this.placement = placement;
@@ -68,12 +69,12 @@ public final class Shard {
     }
 
     public void countCall() {
-        calls++;
+        calls.increment();
     }
 
     /** How many calls of this shard this node has run. */
     public long calls() {
-        return calls;
+        return calls.sum();
     }
 
     public ServiceMethod method(String method, ServiceMethod.Kind kind) throws Refusal {

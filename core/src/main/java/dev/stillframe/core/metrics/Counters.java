@@ -1,14 +1,16 @@
 package dev.stillframe.core.metrics;
 
 import dev.stillframe.core.call.Code;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
-/** A replica's counts. Owned by its thread. */
+/** A node's counts. Any thread may add and read. */
 public final class Counters {
-    private final long[] counts = new long[Counter.values().length];
-    private final long[] failures = new long[Code.values().length];
+    private final LongAdder[] counts = adders(Counter.values().length);
+    private final LongAdder[] failures = adders(Code.values().length);
 
     public void add(Counter counter, long amount) {
-        counts[counter.ordinal()] += amount;
+        counts[counter.ordinal()].add(amount);
     }
 
     public void increment(Counter counter) {
@@ -16,14 +18,18 @@ public final class Counters {
     }
 
     public void failed(Code code) {
-        failures[code.ordinal()]++;
+        failures[code.ordinal()].increment();
     }
 
     public long get(Counter counter) {
-        return counts[counter.ordinal()];
+        return counts[counter.ordinal()].sum();
     }
 
     public long failures(Code code) {
-        return failures[code.ordinal()];
+        return failures[code.ordinal()].sum();
+    }
+
+    private static LongAdder[] adders(int count) {
+        return Stream.generate(LongAdder::new).limit(count).toArray(LongAdder[]::new);
     }
 }

@@ -14,7 +14,7 @@ final class Bytecode {
     static final String API = "dev/stillframe/api/";
     static final String SANDBOX = "dev/stillframe/core/sandbox/";
     static final String GUEST = SANDBOX + "guest/";
-    static final String METER = GUEST + "Meter";
+    static final String METER = SANDBOX + "Meter";
     static final String OBJECT = "java/lang/Object";
 
     private Bytecode() {}
@@ -48,5 +48,14 @@ final class Bytecode {
 
     static MethodInsnNode callGuest(String guestClass, String name, String descriptor) {
         return new MethodInsnNode(Opcodes.INVOKESTATIC, GUEST + guestClass, name, descriptor, false);
+    }
+
+    static MethodInsnNode callMeter(String name, String descriptor) {
+        return new MethodInsnNode(Opcodes.INVOKESTATIC, METER, name, descriptor, false);
+    }
+
+    /** Calls a method of the meter that lies on the stack, below the arguments. */
+    static MethodInsnNode callOnMeter(String name, String descriptor) {
+        return new MethodInsnNode(Opcodes.INVOKEVIRTUAL, METER, name, descriptor, false);
     }
 }

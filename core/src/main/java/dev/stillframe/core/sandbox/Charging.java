@@ -1,6 +1,7 @@
 package dev.stillframe.core.sandbox;
 
 import static dev.stillframe.core.sandbox.Bytecode.callGuest;
+import static dev.stillframe.core.sandbox.Bytecode.callMeter;
 import static dev.stillframe.core.sandbox.Bytecode.code;
 
 import java.util.List;
@@ -74,7 +75,7 @@ final class Charging {
                     after.add(code(
                             new InsnNode(Opcodes.DUP),
                             operands.load(i),
-                            callGuest("Meter", "composed", "(Ljava/lang/Object;Ljava/lang/Object;)V")));
+                            callMeter("composed", "(Ljava/lang/Object;Ljava/lang/Object;)V")));
                 }
             }
             case MAKES -> after.add(makes(Type.getReturnType(call.desc)));

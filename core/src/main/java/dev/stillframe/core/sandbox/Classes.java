@@ -157,7 +157,7 @@ final class Classes {
                 if (!node.name.equals(name) || node.superName == null) {
                     problems.add(
                             name + ".class", "holds " + Bytecode.javaName(node.name) + ", which belongs elsewhere");
-                } else if (name.startsWith("java/") || name.startsWith(Bytecode.SANDBOX + "guest/")) {
+                } else if (name.startsWith("java/") || name.startsWith(Bytecode.GUEST) || name.equals(Bytecode.METER)) {
                     problems.add(Bytecode.javaName(name), "is in a reserved package; move it to one of your own");
                 } else {
                     reached.put(name, node);

@@ -1,6 +1,6 @@
 package dev.stillframe.core.sandbox;
 
-import static dev.stillframe.core.sandbox.Bytecode.callGuest;
+import static dev.stillframe.core.sandbox.Bytecode.callOnMeter;
 import static dev.stillframe.core.sandbox.Bytecode.code;
 
 import java.util.HashSet;
@@ -16,6 +16,7 @@ import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Makes halted code return at once, past its {@code catch} and {@code finally} blocks.
@@ -43,19 +44,21 @@ final class Halting {
         } while (waiting.size() > known);
     }
 
-    void instrument(MethodNode method) {
+    void instrument(MethodNode method, int meterLocal) {
         for (AbstractInsnNode instruction : method.instructions.toArray()) {
             if (canHalt(instruction)) {
                 method.instructions.insert(
                         instruction,
                         method.name.startsWith("<")
-                                ? code(callGuest("Meter", "proceed", "()V"))
+                                ? code(new VarInsnNode(Opcodes.ALOAD, meterLocal), callOnMeter("proceed", "()V"))
                                 : returnIf(
-                                        new FieldInsnNode(Opcodes.GETSTATIC, Bytecode.METER, "halted", "Z"), method));
+                                        meterLocal,
+                                        new FieldInsnNode(Opcodes.GETFIELD, Bytecode.METER, "halted", "Z"),
+                                        method));
             }
         }
         if (MethodReferences.isLambda(method)) {
-            method.instructions.insert(returnIf(callGuest("Meter", "skips", "()Z"), method));
+            method.instructions.insert(returnIf(meterLocal, callOnMeter("skips", "()Z"), method));
         }
     }
 
@@ -88,10 +91,11 @@ final class Halting {
                 || types.contains("java/lang/Runnable");
     }
 
-    private static InsnList returnIf(AbstractInsnNode condition, MethodNode method) {
+    private static InsnList returnIf(int meterLocal, AbstractInsnNode condition, MethodNode method) {
         Type result = Type.getReturnType(method.desc);
         var carryOn = new LabelNode();
         return code(
+                new VarInsnNode(Opcodes.ALOAD, meterLocal),
                 condition,
                 new JumpInsnNode(Opcodes.IFEQ, carryOn),
                 new InsnNode(zero(result)),

@@ -1,6 +1,7 @@
 package dev.stillframe.core.sandbox;
 
-import static dev.stillframe.core.sandbox.Bytecode.callGuest;
+import static dev.stillframe.core.sandbox.Bytecode.callMeter;
+import static dev.stillframe.core.sandbox.Bytecode.callOnMeter;
 import static dev.stillframe.core.sandbox.Bytecode.code;
 import static dev.stillframe.core.sandbox.Bytecode.push;
 
@@ -36,30 +37,42 @@ final class Metering {
     private final MethodNode method;
     private final Tariff tariff;
     private final AbstractInsnNode[] original;
+    private final int meterLocal;
     private final int framesLocal;
     private final int weight;
 
-    private Metering(MethodNode method, Tariff tariff) {
+    private Metering(MethodNode method, Tariff tariff, int meterLocal) {
         this.method = method;
         this.tariff = tariff;
         this.original = method.instructions.toArray();
         this.weight = 1 + (method.maxLocals + method.maxStack) / SLOTS_PER_FRAME;
-        this.framesLocal = method.maxLocals++;
+        this.meterLocal = meterLocal;
+        this.framesLocal = meterLocal + 1;
+        method.maxLocals = framesLocal + 1;
     }
 
-    static void instrument(MethodNode method, Classes classes) {
+    static void instrument(MethodNode method, Classes classes, Halting halting) {
         var tariff = new Tariff(method, classes);
         Map<LabelNode, Integer> loops = loops(method);
-        if (!loops.isEmpty() || !tariff.isNegligible()) {
-            new Metering(method, tariff).instrument(loops);
+        boolean metered = !loops.isEmpty() || !tariff.isNegligible();
+        if (!metered && !MethodReferences.isLambda(method)) {
+            return;
         }
+        int meterLocal = method.maxLocals;
+        if (metered) {
+            new Metering(method, tariff, meterLocal).instrument(loops);
+        }
+        halting.instrument(method, meterLocal);
+        method.instructions.insert(
+                code(callMeter("current", "()L" + Bytecode.METER + ";"), new VarInsnNode(Opcodes.ASTORE, meterLocal)));
     }
 
     private void instrument(Map<LabelNode, Integer> loops) {
         Map<LabelNode, InsnList> rounds = new LinkedHashMap<>();
         loops.forEach((head, end) -> {
             InsnList round = tariff.push(method.instructions.indexOf(head), end + 1);
-            round.add(callGuest("Meter", "loop", "(II)V"));
+            round.insert(meter());
+            round.add(callOnMeter("loop", "(II)V"));
             rounds.put(head, round);
         });
         rounds.forEach(method.instructions::insert);
@@ -68,26 +81,31 @@ final class Metering {
         }
         guardHandlers();
         InsnList entry = tariff.push(0, original.length);
-        entry.add(code(
-                push(weight), callGuest("Meter", "enter", "(III)I"), new VarInsnNode(Opcodes.ISTORE, framesLocal)));
+        entry.insert(meter());
+        entry.add(code(push(weight), callOnMeter("enter", "(III)I"), new VarInsnNode(Opcodes.ISTORE, framesLocal)));
         method.instructions.insert(entry);
+    }
+
+    private VarInsnNode meter() {
+        return new VarInsnNode(Opcodes.ALOAD, meterLocal);
     }
 
     private InsnList before(AbstractInsnNode instruction) {
         int opcode = instruction.getOpcode();
         if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN) {
             return code(
+                    meter(),
                     new VarInsnNode(Opcodes.ILOAD, framesLocal),
-                    new FieldInsnNode(Opcodes.PUTSTATIC, Bytecode.METER, "frames", "I"));
+                    new FieldInsnNode(Opcodes.PUTFIELD, Bytecode.METER, "frames", "I"));
         } else if (opcode == Opcodes.NEWARRAY || opcode == Opcodes.ANEWARRAY) {
             int elementBytes = instruction instanceof IntInsnNode primitive ? 1 << (primitive.operand & 3) : 8;
-            return code(new InsnNode(Opcodes.DUP), push(elementBytes), callGuest("Meter", "array", "(II)V"));
+            return code(new InsnNode(Opcodes.DUP), push(elementBytes), callMeter("array", "(II)V"));
         } else if (instruction instanceof MultiANewArrayInsnNode array) {
             var lengths = new Operands(method, framesLocal + 1, Collections.nCopies(array.dims, Type.INT_TYPE));
             InsnList code = lengths.store();
             code.add(new InsnNode(Opcodes.LCONST_1));
             for (int i = 0; i < array.dims; i++) {
-                code.add(code(lengths.load(i), callGuest("Meter", "dimension", "(JI)J")));
+                code.add(code(lengths.load(i), callMeter("dimension", "(JI)J")));
             }
             code.add(new InsnNode(Opcodes.POP2));
             code.add(lengths.loadAll());
@@ -104,7 +122,7 @@ final class Metering {
                     guard,
                     new VarInsnNode(Opcodes.ILOAD, framesLocal),
                     push(weight),
-                    callGuest("Meter", "caught", "(Ljava/lang/Throwable;II)Ljava/lang/Throwable;"),
+                    callMeter("caught", "(Ljava/lang/Throwable;II)Ljava/lang/Throwable;"),
                     new TypeInsnNode(Opcodes.CHECKCAST, block.type == null ? "java/lang/Throwable" : block.type),
                     new JumpInsnNode(Opcodes.GOTO, block.handler)));
             block.handler = guard;

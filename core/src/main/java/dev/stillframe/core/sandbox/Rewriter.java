@@ -35,8 +35,7 @@ final class Rewriter {
         forEachClass(type -> {
             for (MethodNode method : type.methods) {
                 if (!Records.isGenerated(type, method)) {
-                    Metering.instrument(method, classes);
-                    halting.instrument(method);
+                    Metering.instrument(method, classes, halting);
                 }
             }
             Records.rewrite(type);

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.ClassNode;
 
-/** One jar's classes: checked, rewritten and loaded, with a meter of their own. */
+/** One jar's classes: checked, rewritten and loaded. */
 public final class Sandbox {
     private static final Entry SUPPLIER = new Entry() {
         @Override
@@ -27,7 +27,6 @@ public final class Sandbox {
     private final List<Link> links;
     private final List<Class<?>> classes = new ArrayList<>();
     private final Class<?> application;
-    private final Control control;
 
     private Sandbox(SandboxLoader loader, Classes reached, List<Link> links) throws ReflectiveOperationException {
         this.loader = loader;
@@ -36,9 +35,6 @@ public final class Sandbox {
             classes.add(loader.loadClass(Bytecode.javaName(type.name)));
         }
         this.application = loader.loadClass(Bytecode.javaName(reached.root()));
-        this.control = (Control) loader.loadClass(Bytecode.javaName(Bytecode.METER + "$Switch"))
-                .getConstructor()
-                .newInstance();
     }
 
     /** Loads a jar without running any of it, or adds to {@code problems} and returns null. */
@@ -87,8 +83,9 @@ public final class Sandbox {
         return links;
     }
 
-    public Control control() {
-        return control;
+    /** Whether a class is an application's own. */
+    public static boolean isServiceCode(Class<?> type) {
+        return type.getClassLoader() instanceof SandboxLoader;
     }
 
     /** Makes a method's entry. Every method that a link names needs one before any code runs. */
@@ -107,9 +104,9 @@ public final class Sandbox {
         new Statics(this, problems).initialize(classes, balance);
     }
 
-    /** Runs platform code that may call service code. Returns {@link Control#HALTED} if the balance runs out. */
+    /** Runs platform code that may call service code. Returns {@link Meter#HALTED} if the balance runs out. */
     public @Nullable Object metered(Balance balance, Supplier<?> work) {
-        return control.run(SUPPLIER, null, work, null, balance);
+        return Meter.current().run(SUPPLIER, null, work, null, balance);
     }
 
     /** Of the classes that cannot run, only those that enclose one that can are worth their memory. */

@@ -1,14 +1,12 @@
 package dev.stillframe.core.sandbox;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.Map;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
 
-/** Sees the JDK, the API, one application's rewritten classes, and its own copy of the guest package. */
+/** Sees the JDK, the API, the sandbox's own classes, and one application's rewritten ones. */
 final class SandboxLoader extends ClassLoader {
     private static final ClassLoader PLATFORM = SandboxLoader.class.getClassLoader();
 
@@ -31,9 +29,7 @@ final class SandboxLoader extends ClassLoader {
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
         String path = name.replace('.', '/');
-        if (path.startsWith(Bytecode.GUEST)) {
-            return define(guest(path));
-        }
+
         byte[] file = rewritten.remove(path);
         if (file != null) {
             return define(file);
@@ -46,17 +42,6 @@ final class SandboxLoader extends ClassLoader {
             return PLATFORM.loadClass(name);
         }
         throw new ClassNotFoundException(name);
-    }
-
-    private static byte[] guest(String path) throws ClassNotFoundException {
-        try (InputStream in = PLATFORM.getResourceAsStream(path + ".class")) {
-            if (in == null) {
-                throw new ClassNotFoundException(path);
-            }
-            return in.readAllBytes();
-        } catch (IOException e) {
-            throw new ClassNotFoundException(path, e);
-        }
     }
 
     /** The JVM asks a class that was never checked only which classes it encloses, so that is all that it keeps. */

@@ -69,7 +69,7 @@ final class Statics {
 
     private final Sandbox sandbox;
     private final Problems problems;
-    private Map<Object, List<Object>> compositions = Map.of();
+    private final IdentityHashMap<Object, List<Object>> compositions = new IdentityHashMap<>();
 
     Statics(Sandbox sandbox, Problems problems) {
         this.sandbox = sandbox;
@@ -77,9 +77,19 @@ final class Statics {
     }
 
     void initialize(List<Class<?>> classes, Balance balance) {
+        Meter meter = Meter.current();
+        meter.compositions = compositions;
+        try {
+            runAndCheck(classes, balance);
+        } finally {
+            meter.compositions = null;
+        }
+    }
+
+    private void runAndCheck(List<Class<?>> classes, Balance balance) {
         for (Class<?> type : classes) {
             try {
-                if (sandbox.metered(balance, () -> initialize(type)) == Control.HALTED) {
+                if (sandbox.metered(balance, () -> initialize(type)) == Meter.HALTED) {
                     String resource = String.valueOf(balance.exceeded).toLowerCase(Locale.ROOT);
                     problems.add(type.getName(), "its static initializer ran out of " + resource);
                     return;
@@ -93,7 +103,7 @@ final class Statics {
                 return;
             }
         }
-        compositions = sandbox.control().takeCompositions();
+
         classes.forEach(this::checkFields);
     }
 

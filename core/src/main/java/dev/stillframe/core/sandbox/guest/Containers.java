@@ -1,5 +1,6 @@
 package dev.stillframe.core.sandbox.guest;
 
+import dev.stillframe.core.sandbox.Meter;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,5 +1,6 @@
 package dev.stillframe.core.sandbox.guest;
 
+import dev.stillframe.core.sandbox.Meter;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -156,12 +157,12 @@ public final class Costs {
     }
 
     private static long weighAll(Iterable<?> parts) {
-        int frames = Meter.enter(2, 0, 1);
+        int frames = Meter.current().enter(2, 0, 1);
         long weight = 2;
         for (Object part : parts) {
             weight += weigh(part);
         }
-        Meter.frames = frames;
+        Meter.current().frames = frames;
         return weight;
     }
 

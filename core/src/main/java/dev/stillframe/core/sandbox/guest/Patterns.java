@@ -1,5 +1,6 @@
 package dev.stillframe.core.sandbox.guest;
 
+import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.Resource;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -73,7 +74,7 @@ public final class Patterns {
         Meter.charge(regex.length(), MATCHER_BYTES);
         if (input.length() > MAX_CHARS_FOR_REPEATED_GROUPS
                 && (regex.contains(")*") || regex.contains(")+") || regex.contains("){"))) {
-            throw Meter.exceed(Resource.STACK);
+            throw Meter.current().exceed(Resource.STACK);
         }
         return new Counted(input instanceof String text ? text : Strings.piece(input));
     }
@@ -86,13 +87,13 @@ public final class Patterns {
 
         @Override
         public char charAt(int index) {
-            Meter.loop(2, 0);
+            Meter.current().loop(2, 0);
             return text.charAt(index);
         }
 
         @Override
         public String subSequence(int start, int end) {
-            Meter.loop(4, 48);
+            Meter.current().loop(4, 48);
             return Strings.piece(text.substring(start, end));
         }
 

@@ -1,5 +1,6 @@
 package dev.stillframe.core.sandbox.guest;
 
+import dev.stillframe.core.sandbox.Meter;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -119,7 +120,7 @@ public final class Streams {
     }
 
     private static boolean drawn() {
-        Meter.loop(ELEMENT_STEPS, ELEMENT_BYTES);
+        Meter.current().loop(ELEMENT_STEPS, ELEMENT_BYTES);
         return true;
     }
 }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.sandbox.guest;
 
+import dev.stillframe.core.sandbox.Meter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Locale;
@@ -45,7 +46,7 @@ public final class Strings {
     public static StringJoiner add(StringJoiner joiner, @Nullable CharSequence part) {
         int before = joiner.length();
         joiner.add(part);
-        Meter.loop(4, 8);
+        Meter.current().loop(4, 8);
         Costs.chars(joiner.length() - before);
         return joiner;
     }

@@ -2,6 +2,8 @@ package dev.stillframe.core.sandbox.guest;
 
 import dev.stillframe.api.Outcome;
 import dev.stillframe.api.Row;
+import dev.stillframe.core.sandbox.Meter;
+import dev.stillframe.core.sandbox.Sandbox;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -100,13 +102,13 @@ public final class Values {
     }
 
     public static String textRecord(Object record, String names) {
-        int frames = Meter.enter(names.length(), 2 * names.length(), 1);
+        int frames = Meter.current().enter(names.length(), 2 * names.length(), 1);
         var text = new StringJoiner(", ", getSimpleName(record.getClass()) + "[", "]");
         Iterator<String> name = Arrays.asList(names.split(";", -1)).iterator();
         for (Object component : Objects.requireNonNull(parts(record))) {
             text.add(name.next() + "=" + Strings.piece(component));
         }
-        Meter.frames = frames;
+        Meter.current().frames = frames;
         return text.toString();
     }
 
@@ -175,12 +177,12 @@ public final class Values {
     }
 
     private static String list(String open, String separator, Collection<?> items, String close) {
-        int frames = Meter.enter(items.size(), 0, 1);
+        int frames = Meter.current().enter(items.size(), 0, 1);
         var text = new StringJoiner(separator, open, close);
         for (Object item : items) {
             Strings.add(text, text(item));
         }
-        Meter.frames = frames;
+        Meter.current().frames = frames;
         return text.toString();
     }
 
@@ -201,7 +203,7 @@ public final class Values {
     }
 
     private static boolean isOurs(Object value) {
-        return value.getClass().getClassLoader() == Values.class.getClassLoader();
+        return Sandbox.isServiceCode(value.getClass());
     }
 
     private static ClassValue<Boolean> overrides(String method) {

@@ -1,5 +1,2 @@
-/**
- * What rewritten service code calls. Each sandbox defines its own copy of this package, so that the meter can live in
- * static fields. The platform never calls these classes by name.
- */
+/** What rewritten service code calls instead of the JDK, or to pay for it. The platform never calls these classes. */
 package dev.stillframe.core.sandbox.guest;

@@ -1,0 +1,235 @@
+package dev.stillframe.core.sandbox;
+
+import dev.stillframe.api.Context;
+import dev.stillframe.api.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts what the service method that one thread is running uses. Once {@link #halted} is set it stays set until the
+ * run ends, and no method, loop or handler gets past it. Each thread has a meter of its own, for all applications, so
+ * threads share nothing that a run changes.
+ */
+public final class Meter {
+    /** The result of a run that was halted or ran out of something. */
+    public static final Object HALTED = new Object();
+
+    /** Frames in one run. */
+    static final int MAX_FRAMES = 512;
+
+    /** How often the JDK may call back into halted lambdas before an error ends its loop. */
+    private static final int MAX_SKIPS = 1_000;
+
+    private static final int CATCH_STEPS = 500;
+
+    @SuppressWarnings("StaticAssignmentOfThrowable") // It has no state, and must be there when memory is not.
+    private static final Stop STOP = new Stop();
+
+    private static final ThreadLocal<Meter> OF_OTHER_THREADS = ThreadLocal.withInitial(Meter::new);
+
+    /** Read by service code after each call that can reach the platform. */
+    public boolean halted;
+
+    /** Frames left. Service code puts its caller's value back as it returns. */
+    public int frames = Integer.MAX_VALUE;
+
+    // Between runs nothing is limited, so that tests and tools can print and compare an application's values.
+    private long steps = Long.MAX_VALUE;
+    private long bytes = Long.MAX_VALUE;
+    private boolean running;
+    private int skips;
+    private @Nullable Resource exceeded;
+
+    /** Zero, or negative so that it joins the test of the counts. The only field that another thread writes. */
+    private volatile int abandoned;
+
+    /** What the JDK's functions were made from, which reflection cannot see. Kept only while static initializers run. */
+    @Nullable
+    Map<Object, List<Object>> compositions;
+
+    Meter() {}
+
+    /** A metered method asks once, and keeps the answer in a local. */
+    public static Meter current() {
+        return Thread.currentThread() instanceof ServiceThread thread ? thread.meter : OF_OTHER_THREADS.get();
+    }
+
+    // What the platform calls
+
+    /** Runs an entry on its own balance. A run that is under way is set aside until this one ends. */
+    public @Nullable Object run(
+            Entry entry,
+            @Nullable Context cx,
+            @Nullable Object argument,
+            @Nullable Outcome<?> outcome,
+            Balance balance) {
+        long outerSteps = steps;
+        long outerBytes = bytes;
+        int outerFrames = frames;
+        int outerSkips = skips;
+        boolean outerHalted = halted;
+        boolean outerRunning = running;
+        Resource outerExceeded = exceeded;
+        steps = Math.max(0, balance.steps);
+        bytes = Math.max(0, balance.bytes);
+        frames = MAX_FRAMES;
+        skips = 0;
+        halted = false;
+        running = true;
+        exceeded = null;
+        try {
+            Object result = entry.invoke(cx, argument, outcome);
+            return wasStopped() ? HALTED : result;
+        } catch (VirtualMachineError error) {
+            exceeded = halted ? exceeded : exhaustedBy(error);
+            return HALTED;
+        } catch (Throwable thrown) {
+            if (wasStopped()) {
+                return HALTED;
+            }
+            throw thrown;
+        } finally {
+            balance.steps = Math.max(0, steps);
+            balance.bytes = Math.max(0, bytes);
+            balance.exceeded = exceeded;
+            steps = outerSteps;
+            bytes = outerBytes;
+            frames = outerFrames;
+            skips = outerSkips;
+            halted = outerHalted;
+            running = outerRunning;
+            exceeded = outerExceeded;
+        }
+    }
+
+    /** What the innermost run has left. */
+    public long steps() {
+        return steps;
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+
+    /** Ends the innermost run: it returns {@link #HALTED}, whatever its code does next. */
+    public void halt() {
+        proceed();
+        halted = running;
+    }
+
+    void abandon() {
+        abandoned = -1;
+    }
+
+    boolean isAbandoned() {
+        return abandoned < 0;
+    }
+
+    // What rewritten code calls
+
+    /** Starts a method, and returns the value of {@link #frames} that it restores. */
+    public int enter(int methodSteps, int methodBytes, int weight) {
+        int before = frames;
+        int left = before - weight;
+        frames = left;
+        spend(methodSteps, methodBytes, left);
+        return before;
+    }
+
+    /** Starts a round of a loop. */
+    public void loop(int roundSteps, int roundBytes) {
+        spend(roundSteps, roundBytes, 0);
+    }
+
+    /** Pays for work whose size is known only at run time. Negative sizes are left for the JDK to refuse. */
+    public static void charge(long workSteps, long workBytes) {
+        Meter meter = current();
+        meter.proceed();
+        meter.spend(Math.max(0, workSteps), Math.max(0, workBytes), 0);
+    }
+
+    /** Pays for an array before it is made. */
+    public static void array(int length, int elementBytes) {
+        charge(length / 8, (long) length * elementBytes);
+    }
+
+    /** Pays for one dimension of an array, of which there are {@code count}, and returns the next one's count. */
+    public static long dimension(long count, int length) {
+        long elements = count * Math.max(0, length);
+        charge(count + elements / 8, 16 * count + 8 * Math.min(elements, Long.MAX_VALUE / 16));
+        return elements;
+    }
+
+    /** Whether a lambda should return at once. A short stream then runs dry, which is far cheaper than unwinding. */
+    public boolean skips() {
+        return halted && ++skips <= MAX_SKIPS;
+    }
+
+    /** Stops a halted constructor, which must not return half an object. */
+    public void proceed() {
+        if (halted) {
+            throw STOP;
+        }
+    }
+
+    /** Runs before each handler, outside every try block, and returns the exception that the handler sees. */
+    public static Throwable caught(Throwable thrown, int framesOnEntry, int weight) {
+        Meter meter = current();
+        if (thrown instanceof VirtualMachineError error) {
+            throw meter.exceed(exhaustedBy(error));
+        }
+        meter.frames = framesOnEntry - weight;
+        meter.loop(CATCH_STEPS, 0);
+        return Faults.steady(thrown);
+    }
+
+    public static void composed(@Nullable Object function, @Nullable Object part) {
+        Map<Object, List<Object>> compositions = current().compositions;
+        if (compositions != null) {
+            compositions.computeIfAbsent(function, _ -> new ArrayList<>()).add(part);
+        }
+    }
+
+    /** Halts the run for want of something, and returns the error that unwinds it. */
+    public Error exceed(Resource resource) {
+        if (running && !halted) {
+            halted = true;
+            exceeded = resource;
+        }
+        return STOP;
+    }
+
+    private void spend(long workSteps, long workBytes, int framesLeft) {
+        long stepsLeft = steps - workSteps;
+        long bytesLeft = bytes - workBytes;
+        steps = stepsLeft;
+        bytes = bytesLeft;
+        if (halted || (stepsLeft | bytesLeft | (framesLeft | abandoned)) < 0) {
+            throw stop();
+        }
+    }
+
+    private Error stop() {
+        return exceed(frames < 0 ? Resource.STACK : bytes < 0 ? Resource.ALLOCATION : Resource.STEPS);
+    }
+
+    private boolean wasStopped() {
+        if (isAbandoned()) {
+            halted = true;
+            exceeded = Resource.STEPS;
+        }
+        return halted;
+    }
+
+    private static Resource exhaustedBy(VirtualMachineError error) {
+        return error instanceof StackOverflowError ? Resource.STACK : Resource.ALLOCATION;
+    }
+
+    private static final class Stop extends Error {
+        Stop() {
+            super("service code was stopped", null, false, false);
+        }
+    }
+}
