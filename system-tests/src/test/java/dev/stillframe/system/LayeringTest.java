@@ -56,8 +56,8 @@ class LayeringTest {
                 .resideInAPackage("dev.stillframe.core..")
                 .and()
                 .doNotHaveSimpleName("ApplicationJar") // Packs a jar for tests and the simulator. No replica calls it.
-.and()
-.haveNameNotMatching(".*\\.sandbox\\.(Meter|ServiceThread)") // Hosts make and start those threads.
+                .and()
+                .haveNameNotMatching(".*\\.sandbox\\.(Meter|ServiceThread)") // Hosts make and start those threads.
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching("(io\\.netty|java\\.net|java\\.nio\\.(file|channels))\\..*(?<!Exception)"

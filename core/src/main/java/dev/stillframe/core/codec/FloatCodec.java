@@ -7,7 +7,7 @@ import dev.stillframe.core.wire.Encoder;
 import java.io.IOException;
 import java.util.List;
 
-/** Floats and doubles, bit for bit. The bytes are reversed, so that the zeros that end a round number cost nothing. */
+/** Floats and doubles, bit for bit but for {@link Nans}. The bytes are reversed, so that the zeros that end a round number cost nothing. */
 final class FloatCodec extends ScalarCodec {
     /** JSON has no numbers for these, so they travel as strings. */
     private static final List<String> NOT_FINITE = List.of("NaN", "Infinity", "-Infinity");
@@ -21,8 +21,8 @@ final class FloatCodec extends ScalarCodec {
     @Override
     void encodeBody(Object value, Encoder out) {
         long bits = single
-                ? Integer.reverseBytes(Float.floatToRawIntBits((Float) value))
-                : Long.reverseBytes(Double.doubleToRawLongBits((Double) value));
+                ? Integer.reverseBytes(Nans.bitsOf((Float) value))
+                : Long.reverseBytes(Nans.bitsOf((Double) value));
         IntegerCodec.writeLowBytes(bits, IntegerCodec.lengthOf(bits), out);
     }
 

@@ -3,8 +3,8 @@ package dev.stillframe.core.sandbox;
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Outcome;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,7 @@ public final class Meter {
 
     /** What the JDK's functions were made from, which reflection cannot see. Kept only while static initializers run. */
     @Nullable
-    Map<Object, List<Object>> compositions;
+    IdentityHashMap<Object, List<Object>> compositions;
 
     Meter() {}
 
@@ -186,7 +186,7 @@ public final class Meter {
     }
 
     public static void composed(@Nullable Object function, @Nullable Object part) {
-        Map<Object, List<Object>> compositions = current().compositions;
+        IdentityHashMap<Object, List<Object>> compositions = current().compositions;
         if (compositions != null) {
             compositions.computeIfAbsent(function, _ -> new ArrayList<>()).add(part);
         }

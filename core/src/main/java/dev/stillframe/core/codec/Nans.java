@@ -1,0 +1,28 @@
+package dev.stillframe.core.codec;
+
+import java.util.function.Supplier;
+
+/**
+ * Every NaN is stored with the same bits. Which ones a computation gives depends on the processor, and on whether the
+ * code was compiled yet.
+ */
+public final class Nans {
+    private static final ScopedValue<Boolean> KEPT = ScopedValue.newInstance();
+
+    private Nans() {}
+
+    /** Version 1 of the log holds commands whose digests cover the raw bits, so its blocks are run inside this. */
+    public static <T> T keepingRawBits(Supplier<T> work) {
+        return ScopedValue.where(KEPT, true).call(work::get);
+    }
+
+    static long bitsOf(double number) {
+        return Double.isNaN(number) && KEPT.isBound()
+                ? Double.doubleToRawLongBits(number)
+                : Double.doubleToLongBits(number);
+    }
+
+    static int bitsOf(float number) {
+        return Float.isNaN(number) && KEPT.isBound() ? Float.floatToRawIntBits(number) : Float.floatToIntBits(number);
+    }
+}
