@@ -2,6 +2,7 @@ package dev.stillframe.core.backup;
 
 import dev.stillframe.core.checkpoint.Checkpoint;
 import dev.stillframe.core.ledger.AppliedBlock;
+import dev.stillframe.core.ledger.Changes;
 import dev.stillframe.core.ledger.Header;
 import dev.stillframe.core.ledger.Tally;
 import dev.stillframe.core.wire.Sha256;
@@ -19,12 +20,15 @@ public final class Restoration {
         var atFrame = new Tally(
                 tally.wallMicros() + frame - saved.stamp(), tally.runningMicros(), tally.keyBytes(), tally.ids());
         var header = new Header(
+                Header.FORMAT,
                 saved.height() + 1,
                 0,
                 frame,
+                saved.header().regime(),
                 atFrame,
                 saved.digest(),
                 new byte[Sha256.BYTES],
+                Changes.NONE.hash(),
                 saved.header().root());
         return AppliedBlock.base(header, saved.state()).checkpoint();
     }

@@ -12,19 +12,23 @@ import java.util.List;
  * @param wallMicros the leader's wall clock at the proposed stamp
  * @param keyLifeMicros the running time after which this block forgets idempotency keys
  */
-public record Block(long proposedStamp, long wallMicros, long keyLifeMicros, List<Item> items) {
-    private static final int VERSION = 1;
+public record Block(int version, long proposedStamp, long wallMicros, long keyLifeMicros, List<Item> items) {
+    private static final int VERSION = 2;
+
+    public Block(long proposedStamp, long wallMicros, long keyLifeMicros, List<Item> items) {
+        this(VERSION, proposedStamp, wallMicros, keyLifeMicros, items);
+    }
 
     public static Block parse(byte[] payload) {
         if (payload.length == 0) {
-            return new Block(0, 0, Long.MAX_VALUE, List.of());
+            return new Block(0, 0, 0, Long.MAX_VALUE, List.of());
         }
         Decoder in = new Decoder(payload);
         int version = in.u8();
-        if (version != VERSION) {
+        if (version < 1 || version > VERSION) {
             throw new MalformedException("a block has format " + version + ", and this release reads " + VERSION);
         }
-        return new Block(in.i64(), in.i64(), in.varint(), in.list(Item::read));
+        return new Block(version, in.i64(), in.i64(), in.varint(), in.list(Item::read));
     }
 
     public boolean hasUpdates() {

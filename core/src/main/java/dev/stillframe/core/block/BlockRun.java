@@ -12,16 +12,17 @@ import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.ledger.AppliedBlock;
+import dev.stillframe.core.ledger.Changes;
 import dev.stillframe.core.ledger.Header;
+import dev.stillframe.core.ledger.Overlay;
 import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.ledger.Tally;
-import dev.stillframe.core.ledger.Written;
 import dev.stillframe.core.message.Letter;
 import dev.stillframe.core.message.Message;
 import dev.stillframe.core.state.Draft;
 import dev.stillframe.core.state.Entry;
-import dev.stillframe.core.state.Rows;
 import dev.stillframe.core.state.Snapshot;
+import dev.stillframe.core.state.WritableRows;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.Sha256;
 import java.security.MessageDigest;
@@ -50,9 +51,9 @@ public final class BlockRun {
     private final Catalog catalog;
     private final long stamp;
     private final long runningMicros;
-    private final Draft draft;
+    private final Draft tree;
+    private final WritableRows draft;
     private final Encoder effects = new Encoder();
-    private final Written.Builder written = new Written.Builder();
     private @Nullable Leap oldestLeap;
     private long keyBytes;
     private long ids;
@@ -71,8 +72,11 @@ public final class BlockRun {
         this.catalog = catalog;
         this.stamp = Math.max(block.proposedStamp(), previous.stamp() + 1);
         this.runningMicros = before.runningMicros() + Math.min(stamp - previous.stamp(), LONGEST_STEP_MICROS);
-        this.draft =
+        this.tree =
                 previous.state().edit(previous.state().bytes() < settings.heapShareBytes(Limit.STATE_HEAP_PERCENT) / 2);
+        this.draft = (block.version() == 0 ? previous.header().format() : block.version()) == 1
+                ? tree
+                : new Overlay(previous.state());
         this.oldestLeap = Leap.oldest(draft);
         this.keyBytes = before.keyBytes();
         this.ids = before.ids();
@@ -104,7 +108,7 @@ public final class BlockRun {
     }
 
     /** The state so far. */
-    public Rows state() {
+    public WritableRows state() {
         return draft;
     }
 
@@ -144,7 +148,6 @@ public final class BlockRun {
             case Item.Purge purge -> {
                 for (Entry row : StateKeys.ofTable(draft, purge.prefix(), purge.rows())) {
                     draft.delete(row.key());
-                    written.add(row.key());
                 }
             }
             case Item.Activate activate -> {
@@ -153,7 +156,6 @@ public final class BlockRun {
                         Deployment.of(draft.get(Deployment.key()))
                                 .with(activate.release())
                                 .toBytes());
-                written.add(Deployment.key());
             }
         }
     }
@@ -192,18 +194,36 @@ public final class BlockRun {
         if (oldestLeap != null && oldestLeap.untilRunningMicros() <= runningMicros) {
             oldestLeap.forget(draft);
         }
-        long copiedBytes = draft.copiedBytes();
-        Snapshot state = draft.commit();
+        Changes changes = Changes.NONE;
+        if (draft instanceof Overlay overlay) {
+            changes = overlay.changes(key -> !StateKeys.isInternal(key));
+            changes.applyTo(tree);
+            overlay.changes(StateKeys::isInternal).applyTo(tree);
+        }
+        long copiedBytes = tree.copiedBytes();
+        Snapshot state = tree.commit();
         byte[] results = effects.toBytes();
         MessageDigest contents = Sha256.create();
         contents.update(new Encoder().varint(payload.length).toBytes());
         contents.update(payload);
         long wallMicros = payload.length == 0 ? previous.header().tally().wallMicros() : block.wallMicros();
         Tally tally = new Tally(wallMicros, runningMicros, keyBytes, ids);
-        Header header =
-                new Header(height(), term, stamp, tally, previous.digest(), contents.digest(results), state.rootHash());
+        Header header = draft instanceof Overlay
+                ? new Header(
+                        Header.FORMAT,
+                        height(),
+                        term,
+                        stamp,
+                        previous.header().regime(),
+                        tally,
+                        previous.digest(),
+                        contents.digest(results),
+                        changes.hash(),
+                        state.rootHash())
+                : Header.ofCommands(
+                        height(), term, stamp, tally, previous.digest(), contents.digest(results), state.rootHash());
         return new Finished(
-                new AppliedBlock(header, header.digest(), state, written.build(), copiedBytes),
+                new AppliedBlock(header, header.digest(), state, changes, copiedBytes),
                 new Recorded(height(), stamp, updates == 0 ? results : payload, results, catalog),
                 payload.length,
                 writtenBytes);
@@ -230,7 +250,6 @@ public final class BlockRun {
 
     private void take(Transaction transaction, List<Effect.Sent> sent) {
         transaction.applyTo(draft);
-        transaction.writtenKeys().forEach(written::add);
         transaction.postings().forEach(posting -> post(posting, sent));
         writtenBytes += transaction.bytes();
         addedBytes += transaction.addedBytes();

@@ -1,9 +1,9 @@
 package dev.stillframe.core.block;
 
 import dev.stillframe.core.ledger.StateKeys;
-import dev.stillframe.core.state.Draft;
 import dev.stillframe.core.state.Entry;
 import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.state.WritableRows;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import java.util.List;
@@ -28,11 +28,11 @@ record Leap(long fromStamp, long untilRunningMicros) {
         return new Leap(in.i64(), in.varint());
     }
 
-    void store(Draft state) {
+    void store(WritableRows state) {
         state.put(key(), new Encoder().i64(fromStamp).varint(untilRunningMicros).toBytes());
     }
 
-    void forget(Draft state) {
+    void forget(WritableRows state) {
         state.delete(key());
     }
 

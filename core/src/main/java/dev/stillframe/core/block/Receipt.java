@@ -2,9 +2,9 @@ package dev.stillframe.core.block;
 
 import dev.stillframe.core.call.Result;
 import dev.stillframe.core.ledger.StateKeys;
-import dev.stillframe.core.state.Draft;
 import dev.stillframe.core.state.Entry;
 import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.state.WritableRows;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ public record Receipt(
     }
 
     /** Stores this receipt, and returns by how much the idempotency keys grew. */
-    long store(Draft state, String shard, Identity identity, long runningMicros, int index) {
+    long store(WritableRows state, String shard, Identity identity, long runningMicros, int index) {
         Encoder row = new Encoder().i64(typed).i64(understood).varint(height).i64(stamp);
         ReadFrame.writeOptional(reads, row);
         Result.write(result, row);
@@ -59,7 +59,7 @@ public record Receipt(
     }
 
     /** Forgets expired receipts, and returns by how much the idempotency keys shrank. */
-    static long forget(Draft state, long attemptsBefore, long keysBeforeMicros) {
+    static long forget(WritableRows state, long attemptsBefore, long keysBeforeMicros) {
         for (Entry row : state.scan(
                 FIRST_ATTEMPT,
                 StateKeys.Space.ATTEMPT_RECEIPTS.key().i64(attemptsBefore).toBytes(),

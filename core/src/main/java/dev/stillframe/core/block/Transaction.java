@@ -3,9 +3,9 @@ package dev.stillframe.core.block;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Letter;
-import dev.stillframe.core.state.Draft;
 import dev.stillframe.core.state.Entry;
 import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.state.WritableRows;
 import dev.stillframe.core.wire.HeapBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -141,7 +141,7 @@ public final class Transaction {
         return ids;
     }
 
-    void applyTo(Draft draft) {
+    void applyTo(WritableRows draft) {
         writes.forEach((key, value) -> {
             if (value == DELETED) {
                 draft.delete(key);

@@ -1,8 +1,8 @@
 package dev.stillframe.core.catalog;
 
 import dev.stillframe.core.ledger.StateKeys;
-import dev.stillframe.core.state.Draft;
 import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.state.WritableRows;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ public final class Jars {
         return jarKey(release.application(), release.version());
     }
 
-    public static void store(Draft state, Release release, byte[] jar) {
+    public static void store(WritableRows state, Release release, byte[] jar) {
         String application = release.application();
         byte[] listKey = StateKeys.Space.JARS.key().string(application).toBytes();
         byte[] listed = state.get(listKey);

@@ -2,8 +2,8 @@ package dev.stillframe.core.catalog;
 
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.ledger.StateKeys;
-import dev.stillframe.core.state.Draft;
 import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.state.WritableRows;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import java.util.List;
@@ -71,7 +71,7 @@ public record Leftovers(List<Table> tables, List<Service> services) {
                         .bool(service.dropped()));
     }
 
-    public void store(Draft state) {
+    public void store(WritableRows state) {
         if (equals(NONE)) {
             state.delete(key());
         } else {

@@ -1,8 +1,8 @@
 package dev.stillframe.core.catalog;
 
 import dev.stillframe.core.ledger.StateKeys;
-import dev.stillframe.core.state.Draft;
 import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.state.WritableRows;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import java.util.ArrayList;
@@ -15,7 +15,7 @@ public final class PastReleases {
     private PastReleases() {}
 
     /** Notes the version that a release is about to replace. For a new application it begins an empty list. */
-    public static void retireFor(Draft state, Release next) {
+    public static void retireFor(WritableRows state, Release next) {
         byte[] row = state.get(keyOf(next));
         List<String> versions = row == null ? new ArrayList<>() : new Decoder(row).list(Decoder::string);
         for (Release active : Deployment.of(state.get(Deployment.key())).releases()) {

@@ -10,12 +10,13 @@ import java.util.Arrays;
 /**
  * A height, with the snapshot that its block left.
  *
+ * @param changes what the block did to the rows that reads use. Nothing for a base, or a header of format 1
  * @param copiedBytes what keeping the snapshot before this one costs
  */
-public record AppliedBlock(Header header, byte[] digest, Snapshot state, Written written, long copiedBytes) {
+public record AppliedBlock(Header header, byte[] digest, Snapshot state, Changes changes, long copiedBytes) {
     /** A height with nothing before it in the window. */
     public static AppliedBlock base(Header header, Snapshot state) {
-        return new AppliedBlock(header, header.digest(), state, Written.NOTHING, 0);
+        return new AppliedBlock(header, header.digest(), state, Changes.NONE, 0);
     }
 
     /** The height that a checkpoint holds. */
@@ -33,6 +34,14 @@ public record AppliedBlock(Header header, byte[] digest, Snapshot state, Written
         Encoder encoded = new Encoder();
         header.write(encoded);
         return new Checkpoint(height(), encoded.toBytes(), state);
+    }
+
+    public Written written() {
+        var written = new Written.Builder();
+        for (Changes.Cursor row = changes.cursor(); row.next(); ) {
+            written.add(row.key());
+        }
+        return written.build();
     }
 
     public long height() {

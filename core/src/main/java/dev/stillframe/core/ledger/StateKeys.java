@@ -6,7 +6,9 @@ import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.Sha256;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Where things lie in a group's state. A table's rows start with an eight-byte hash whose first bit is set, and the
@@ -37,7 +39,27 @@ public final class StateKeys {
         }
     }
 
+    private static final Set<Space> INTERNAL = EnumSet.of(
+            Space.KEYED_RECEIPTS,
+            Space.KEY_EXPIRIES,
+            Space.ATTEMPT_RECEIPTS,
+            Space.CHANNELS,
+            Space.OUTGOING,
+            Space.RECEIVED,
+            Space.LEAPS);
+
+    private static final Space[] SPACES = Space.values();
+
     private StateKeys() {}
+
+    /** Whether a key is of a receipt or a message queue. No read uses those, so a block keeps them apart from its changes. */
+    public static boolean isInternal(byte[] key) {
+        return key.length > 1
+                && key[0] == 0
+                && key[1] >= 0
+                && key[1] < SPACES.length
+                && INTERNAL.contains(SPACES[key[1]]);
+    }
 
     public static long tablePrefix(String shard, String table) {
         return new Decoder(Sha256.of(new Encoder().string(shard).string(table).toBytes())).i64() | Long.MIN_VALUE;

@@ -1,9 +1,9 @@
 package dev.stillframe.core.message;
 
 import dev.stillframe.core.ledger.StateKeys;
-import dev.stillframe.core.state.Draft;
 import dev.stillframe.core.state.Entry;
 import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.state.WritableRows;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import java.util.List;
@@ -58,7 +58,7 @@ public record Channel(String from, String to) {
     }
 
     /** Adds a letter to the sender's state, and returns its number. */
-    public long post(Draft state, Letter letter, int toGroup, int fromGroup, long stamp) {
+    public long post(WritableRows state, Letter letter, int toGroup, int fromGroup, long stamp) {
         Backlog before = backlog(state);
         Encoder message = new Encoder();
         new Message(this, before.sent() + 1, fromGroup, stamp, letter).write(message);
@@ -83,7 +83,7 @@ public record Channel(String from, String to) {
     }
 
     /** Forgets the messages that the receiver has. */
-    public void prune(Draft state, long upTo) {
+    public void prune(WritableRows state, long upTo) {
         Backlog before = backlog(state);
         long bytes = before.bytes();
         for (Entry row : outgoing(state, before.pruned(), upTo, Long.MAX_VALUE)) {
@@ -99,7 +99,7 @@ public record Channel(String from, String to) {
         return row == null ? 0 : new Decoder(row).varint();
     }
 
-    public void markReceived(Draft state, long sequence) {
+    public void markReceived(WritableRows state, long sequence) {
         state.put(key(StateKeys.Space.RECEIVED), new Encoder().varint(sequence).toBytes());
     }
 
@@ -107,7 +107,7 @@ public record Channel(String from, String to) {
         return new Channel(to, from);
     }
 
-    private void store(Draft state, Backlog backlog) {
+    private void store(WritableRows state, Backlog backlog) {
         Encoder row = new Encoder()
                 .varint(backlog.group())
                 .varint(backlog.sent())

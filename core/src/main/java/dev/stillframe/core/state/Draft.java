@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The next version of a snapshot, for one thread. It copies an inner node the first time that it writes below it, and
  * hashes nodes only at {@link #commit}. It keeps no array that it is given.
  */
-public final class Draft implements Rows {
+public final class Draft implements WritableRows {
     // A node below the first fill merges with a sibling, if the two stay below the second and so won't split at once.
     private static final int SPARSE_PERCENT = 35;
     private static final int MERGED_PERCENT = 85;
@@ -32,7 +32,7 @@ public final class Draft implements Rows {
         return new Scan(from, to, limit, maxBytes, backward).run(root);
     }
 
-    /** The key must have at most {@link #MAX_KEY_BYTES}. */
+    @Override
     public void put(byte[] key, byte[] value) {
         if (key.length > MAX_KEY_BYTES) {
             throw new IllegalArgumentException("a key of " + key.length + " bytes is longer than " + MAX_KEY_BYTES);
@@ -45,6 +45,7 @@ public final class Draft implements Rows {
         }
     }
 
+    @Override
     public void delete(byte[] key) {
         root = delete(root, key);
         while (root instanceof Inner inner && inner.children.length == 1) {

@@ -147,7 +147,7 @@ class LedgerTest {
 
     private static AppliedBlock block(long height, long stamp, long copiedBytes) {
         byte[] none = new byte[Sha256.BYTES];
-        Header header = new Header(height, 1, stamp, Tally.ZERO, none, none, none);
-        return new AppliedBlock(header, header.digest(), Snapshot.EMPTY, Written.NOTHING, copiedBytes);
+        Header header = Header.ofCommands(height, 1, stamp, Tally.ZERO, none, none, none);
+        return new AppliedBlock(header, header.digest(), Snapshot.EMPTY, Changes.NONE, copiedBytes);
     }
 }
