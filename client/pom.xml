@@ -25,5 +25,11 @@
       <artifactId>stillframe-core</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.stillframe</groupId>
+      <artifactId>stillframe-core</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

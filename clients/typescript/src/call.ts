@@ -1,7 +1,8 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { CallError, type Code } from "./error.js";
-import type { Nodes } from "./nodes.js";
-import type { Answered, Attempt } from "./transport.js";
+import type { Node, Nodes } from "./nodes.js";
+import type { Pace } from "./pace.js";
+import type { Answered, Attempt, Token } from "./transport.js";
 
 /** How long the first attempt may take. It doubles whenever that proves too short. */
 const FIRST_PATIENCE_MS = 1_000;
@@ -12,46 +13,101 @@ const MIN_RETRY_MS = 20;
 const FIRST_PAUSE_MS = 4;
 const MAX_PAUSE_MS = 500;
 
-/** Other nodes may well be better off than one that says this. */
-const ABOUT_THE_NODE: readonly Code[] = ["unavailable", "overloaded", "outcome_unknown"];
-const WORTH_RETRYING: readonly Code[] = [...ABOUT_THE_NODE, "deadline", "conflict"];
+const WORTH_RETRYING: readonly Code[] = ["unavailable", "overloaded", "outcome_unknown", "deadline", "conflict"];
+
+/** The client's side of a call. */
+export interface Sender {
+  readonly nodes: Nodes;
+  readonly pace: Pace;
+  send(url: string, waitMs: number, abandon: AbortSignal): Promise<Attempt>;
+  /** Hears an answer or a service's refusal. */
+  heard(url: string, token: Token): void;
+}
+
+interface Ended {
+  readonly node: Node;
+  readonly attempt: Attempt;
+}
 
 /** Takes one read or update through as many attempts as its deadline allows. Only an update has a key. */
-export async function call(
-  nodes: Nodes,
-  send: (node: URL, waitMs: number) => Promise<Attempt>,
-  idempotencyKey: string | undefined,
-  deadlineMs: number,
-): Promise<Answered> {
+export async function call(sender: Sender, idempotencyKey: string | undefined, deadlineMs: number): Promise<Answered> {
   const end = performance.now() + deadlineMs;
   let patienceMs = FIRST_PATIENCE_MS;
-  // Whether an attempt may have run, or may still. No later refusal can undo that.
+  let pauseMs = FIRST_PAUSE_MS;
+  // Whether an attempt may have run, or may still. Only the service's own verdict can undo that.
   let inDoubt = false;
-  for (let pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, MAX_PAUSE_MS)) {
-    const node = nodes.pick();
-    const attempt = await send(node.url, Math.max(1, Math.min(Math.floor(end - performance.now()), patienceMs)));
-    if (attempt.kind === "lost") {
-      nodes.silent(node);
-    } else if (attempt.kind === "refused" && ABOUT_THE_NODE.includes(attempt.code)) {
-      nodes.refused(node);
-    } else {
-      nodes.served(node);
+  for (;;) {
+    const waitMs = Math.max(1, Math.min(Math.floor(end - performance.now()), patienceMs));
+    const { node, attempt } = await ask(sender, waitMs, idempotencyKey === undefined);
+    judge(sender.nodes, node, attempt);
+    if (attempt.kind !== "lost" && attempt.token) {
+      inDoubt = false;
+      sender.heard(node.url, attempt.token);
     }
     if (attempt.kind === "answered") {
+      sender.pace.answered();
       return attempt;
     }
     inDoubt ||= attempt.kind === "lost" ? attempt.sent : attempt.code === "outcome_unknown";
     if (attempt.code === "deadline" || attempt.code === "outcome_unknown") {
       patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS);
     }
-    const spareMs = end - performance.now() - MIN_RETRY_MS;
-    if (spareMs <= 0 || !WORTH_RETRYING.includes(attempt.code)) {
-      const reason = attempt.kind === "lost" ? `${node.url.origin}: ${attempt.message}` : attempt.message;
-      const last = new CallError(attempt.code, reason, idempotencyKey);
-      throw inDoubt && idempotencyKey !== undefined ? doubt(last) : last;
+    // Where the cluster is short of time, a retry also waits for the client's pace.
+    do {
+      const spareMs = end - performance.now() - MIN_RETRY_MS;
+      if (spareMs <= 0 || !WORTH_RETRYING.includes(attempt.code)) {
+        const reason = attempt.kind === "lost" ? `${node.url}: ${attempt.message}` : attempt.message;
+        const last = new CallError(attempt.code, reason, idempotencyKey);
+        throw inDoubt && idempotencyKey !== undefined ? doubt(last) : last;
+      }
+      // A random while, so that clients do not return in step.
+      await sleep(Math.min(spareMs, (pauseMs * (1 + Math.random())) / 2));
+      pauseMs = Math.min(2 * pauseMs, MAX_PAUSE_MS);
+    } while ((attempt.code === "overloaded" || attempt.code === "deadline") && !sender.pace.spend());
+  }
+}
+
+/** Asks one node. A read that it keeps for unusually long goes to a second too, and the first answer stands. */
+function ask({ nodes, pace, send }: Sender, waitMs: number, isRead: boolean): Promise<Ended> {
+  const began = performance.now();
+  const abandon = new AbortController();
+  const node = nodes.pick();
+  const first = send(node.url, waitMs, abandon.signal);
+  return new Promise((resolve) => {
+    const hedge = isRead && pace.hedgeMs < waitMs - MIN_RETRY_MS ? setTimeout(askSpare, pace.hedgeMs) : undefined;
+    first.then((attempt) => finish({ node, attempt }));
+
+    async function askSpare(): Promise<void> {
+      const spare = pace.spend() ? nodes.pickBeside(node) : undefined;
+      const leftMs = Math.max(1, Math.floor(began + waitMs - performance.now()));
+      const attempt = spare && (await send(spare.url, leftMs, abandon.signal));
+      if (spare && attempt?.kind === "answered") {
+        nodes.refused(node);
+        finish({ node: spare, attempt });
+      }
     }
-    // A random while, so that clients do not return in step.
-    await sleep(Math.min(spareMs, (pauseMs * (1 + Math.random())) / 2));
+
+    function finish(ended: Ended): void {
+      if (isRead && ended.attempt.kind === "answered") {
+        pace.readTook(performance.now() - began);
+      }
+      clearTimeout(hedge);
+      resolve(ended);
+      abandon.abort();
+    }
+  });
+}
+
+function judge(nodes: Nodes, node: Node, attempt: Attempt): void {
+  const code = attempt.kind === "refused" ? attempt.code : undefined;
+  if (attempt.kind === "lost") {
+    nodes.silent(node);
+  } else if (code === "overloaded") {
+    nodes.overloaded(node);
+  } else if (code === "unavailable" || code === "outcome_unknown") {
+    nodes.refused(node);
+  } else {
+    nodes.served(node);
   }
 }
 

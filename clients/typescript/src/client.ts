@@ -1,7 +1,9 @@
 import { randomInt, randomUUID } from "node:crypto";
-import { call } from "./call.js";
+import { call, type Sender } from "./call.js";
+import { Discovery, nodeUrl } from "./discovery.js";
 import { stringify } from "./json.js";
 import { Nodes } from "./nodes.js";
+import { Pace } from "./pace.js";
 import { type Token, Transport } from "./transport.js";
 
 const DEFAULT_DEADLINE_MS = 10_000;
@@ -9,8 +11,6 @@ const DEFAULT_DEADLINE_MS = 10_000;
 const MAX_DEADLINE_MS = 300_000;
 /** A header cannot hold these as they are, and different keys must stay different. */
 const ALTERED_IN_A_HEADER = /^ +| +$|[^ -~]+/g;
-
-const LOOPBACK = /^(localhost|127(\.\d+){3}|\[::1])$/;
 
 /** A cluster on loopback needs only its nodes. Any other needs a key and its authority too. */
 export interface ClientOptions {
@@ -20,6 +20,8 @@ export interface ClientOptions {
   readonly key?: string;
   /** The text of the cluster folder's `ca.pem`. Nodes must then show a certificate from it, and no other will do. */
   readonly authority?: string;
+  /** Keeps to the given nodes, and does not look for the cluster's readers. */
+  readonly onlyGivenNodes?: boolean;
 }
 
 export interface CallOptions {
@@ -60,19 +62,24 @@ export interface Answer<R> {
  */
 export class StillframeClient {
   readonly #nodes: Nodes;
+  readonly #pace = new Pace();
+  readonly #discovery: Discovery | undefined;
   readonly #transport: Transport;
-  readonly #key: string | undefined;
+  readonly #authorization: Record<string, string>;
   #token: Token | undefined;
   #closed = false;
   #underWay = 0;
 
-  constructor({ nodes, key, authority }: ClientOptions) {
+  constructor({ nodes, key, authority, onlyGivenNodes }: ClientOptions) {
     if (nodes.length === 0) {
       throw new RangeError("a client needs the URL of at least one node");
     }
-    this.#nodes = new Nodes(nodes.map(nodeUrl), randomInt(nodes.length), () => performance.now());
+    this.#nodes = new Nodes(nodes.map(nodeUrl), randomInt(2 ** 31), () => performance.now());
     this.#transport = new Transport(authority);
-    this.#key = key?.trim();
+    this.#authorization = key?.trim() ? { Authorization: `Bearer ${key.trim()}` } : {};
+    this.#discovery = onlyGivenNodes
+      ? undefined
+      : new Discovery(this.#nodes, (url) => this.#transport.get(url, this.#authorization));
   }
 
   read<R = unknown>(
@@ -142,21 +149,27 @@ export class StillframeClient {
       ...own,
       "Idempotency-Key": own["Idempotency-Key"]?.replace(ALTERED_IN_A_HEADER, encodeURIComponent),
       "Content-Type": "application/json",
-      Authorization: this.#key && `Bearer ${this.#key}`,
+      ...this.#authorization,
       "Stillframe-Token": this.#token?.text,
       "Stillframe-Trace": options.trace ? "true" : undefined,
       traceparent: options.traceparent,
     });
-    const send = (node: URL, waitMs: number) => {
-      // The node gets less than we wait, so that its own account of a delay can still reach us.
-      const allowed = { "Stillframe-Deadline-Ms": `${waitMs - Math.floor(waitMs / 10)}` };
-      return this.#transport.post(new URL(path, node), { ...headers, ...allowed }, text, waitMs);
+    const sender: Sender = {
+      nodes: this.#nodes,
+      pace: this.#pace,
+      send: (url, waitMs, abandon) => {
+        // The node gets less than we wait, so that its own account of a delay can still reach us.
+        const allowed = { "Stillframe-Deadline-Ms": `${waitMs - Math.floor(waitMs / 10)}` };
+        return this.#transport.post(url + path, { ...headers, ...allowed }, text, waitMs, abandon);
+      },
+      heard: (url, token) => {
+        this.observe(token);
+        this.#discovery?.reached(url);
+      },
     };
     this.#underWay++;
     try {
-      const { body, json } = await call(this.#nodes, send, own["Idempotency-Key"], deadlineMs);
-      const token = { frame: body.frame, text: body.token };
-      this.observe(token);
+      const { token, body, json } = await call(sender, own["Idempotency-Key"], deadlineMs);
       const { heights = {}, read_heights: readHeights = {}, trace } = body;
       return { result: body.result as R, token, heights, readHeights, trace, json };
     } finally {
@@ -166,14 +179,6 @@ export class StillframeClient {
       }
     }
   }
-}
-
-function nodeUrl(text: string): URL {
-  const url = new URL(text);
-  if (url.protocol !== "https:" && !(url.protocol === "http:" && LOOPBACK.test(url.hostname))) {
-    throw new RangeError(`a node's URL is https, or http on loopback, not ${text}`);
-  }
-  return url;
 }
 
 function defined(headers: Record<string, string | undefined>): Record<string, string> {

@@ -20,6 +20,13 @@ function withoutLoss(value: unknown): unknown {
   if (typeof value === "bigint" || value instanceof Decimal) {
     return `${MARK}${value}`;
   }
+  if (Object.is(value, -0)) {
+    // Valid for a whole number too, which -0.0 is not.
+    return `${MARK}-0`;
+  }
+  if (value instanceof Uint8Array) {
+    return Buffer.from(value).toString("base64");
+  }
   if (typeof value === "number" && !Number.isFinite(value)) {
     return String(value);
   }

@@ -1,37 +1,68 @@
 const FIRST_PENALTY_MS = 1_000;
 const MAX_PENALTY_MS = 16_000;
+const MOST_WEIGHT = 256;
 
 export interface Node {
-  readonly url: URL;
+  /** With no final slash. */
+  readonly url: string;
   /** Zero while the node is in good standing. */
   penaltyMs: number;
   avoidedUntil: number;
 }
 
+/** A node as the cluster lists it. */
+export interface Listed {
+  readonly url: string;
+  readonly reader?: boolean;
+  readonly weight?: number;
+}
+
 /**
- * Takes the nodes in turn, and passes over those that have lately failed. When such a node's time is up, one call
- * tries it, while the others keep away until that call has succeeded.
+ * Takes the readers in turn, or the other nodes if no reader will do, and passes over those that have lately failed.
+ * When such a node's time is up, one call tries it, while the others keep away until that call has succeeded.
  */
 export class Nodes {
-  readonly #nodes: readonly Node[];
+  readonly #given: readonly string[];
   readonly #clockMs: () => number;
-  #next: number;
+  #known = new Map<string, Node>();
+  /** Each reader, as often as its weight says. */
+  #readers: Node[] = [];
+  #others: Node[] = [];
+  #turn: number;
 
-  constructor(urls: readonly URL[], first: number, clockMs: () => number) {
-    this.#nodes = urls.map((url) => ({ url, penaltyMs: 0, avoidedUntil: 0 }));
-    this.#next = first;
+  constructor(given: readonly string[], first: number, clockMs: () => number) {
+    this.#given = given;
+    this.#turn = first;
     this.#clockMs = clockMs;
+    this.learn([]);
+  }
+
+  /** Takes the cluster's list. The nodes that the client was given stay, in case all of those go. */
+  learn(listed: readonly Listed[]): void {
+    const weights = new Map(this.#given.map((url) => [url, 0]));
+    for (const { url, reader, weight = 1 } of listed) {
+      weights.set(url, reader ? Math.max(1, weight) : 0);
+    }
+    const all = [...weights.keys()].map((url) => this.#known.get(url) ?? { url, penaltyMs: 0, avoidedUntil: 0 });
+    this.#known = new Map(all.map((node) => [node.url, node]));
+    this.#others = all.filter((node) => weights.get(node.url) === 0);
+    this.#readers = Array.from({ length: MOST_WEIGHT }, (_, round) =>
+      all.filter((node) => round < (weights.get(node.url) ?? 0)),
+    ).flat();
   }
 
   /** If every node is being avoided, picks the one whose time is up soonest. */
   pick(): Node {
-    const now = this.#clockMs();
-    const inTurn = [...this.#nodes.slice(this.#next), ...this.#nodes.slice(0, this.#next)];
-    const due = inTurn.find((node) => node.penaltyMs === 0 || node.avoidedUntil <= now);
-    const node = due ?? inTurn.reduce((best, each) => (each.avoidedUntil < best.avoidedUntil ? each : best));
-    this.#next = this.#nodes.indexOf(node) + 1;
-    this.#avoid(node, due ? Math.min(2 * node.penaltyMs, MAX_PENALTY_MS) : node.penaltyMs);
+    const node =
+      this.pickBeside() ??
+      [...this.#known.values()].reduce((best, each) => (each.avoidedUntil < best.avoidedUntil ? each : best));
+    this.#avoid(node, node.penaltyMs);
     return node;
+  }
+
+  /** Another node that is not being avoided, if there is one. */
+  pickBeside(busy?: Node): Node | undefined {
+    return this.#next(this.#readers, busy) ?? this.#next(this.#others, busy);
   }
 
   served(node: Node): void {
@@ -43,8 +74,26 @@ export class Nodes {
     this.#avoid(node, FIRST_PENALTY_MS);
   }
 
+  /** A busy reader stays in use, since the other nodes would only pass their reads on to it. */
+  overloaded(node: Node): void {
+    this.#avoid(node, this.#readers.includes(node) ? 0 : FIRST_PENALTY_MS);
+  }
+
   silent(node: Node): void {
     this.#avoid(node, Math.max(node.penaltyMs, FIRST_PENALTY_MS));
+  }
+
+  #next(line: readonly Node[], busy: Node | undefined): Node | undefined {
+    const now = this.#clockMs();
+    for (let skipped = 0; skipped < line.length; skipped++) {
+      const node = line[(this.#turn + skipped) % line.length];
+      if (node && node !== busy && (node.penaltyMs === 0 || node.avoidedUntil <= now)) {
+        this.#turn += skipped + 1;
+        this.#avoid(node, Math.min(2 * node.penaltyMs, MAX_PENALTY_MS));
+        return node;
+      }
+    }
+    return undefined;
   }
 
   #avoid(node: Node, penaltyMs: number): void {

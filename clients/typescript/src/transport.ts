@@ -1,9 +1,12 @@
 import http from "node:http";
 import https from "node:https";
+import { json as readJson } from "node:stream/consumers";
 import type { Code } from "./error.js";
 import { parse } from "./json.js";
 
 const MAX_ANSWER_BYTES = 256 << 20;
+/** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
+const VERDICT = "stillframe-verdict";
 
 /** What a client has seen: a frame in decimal, and the text by which the cluster vouches for it. */
 export interface Token {
@@ -22,14 +25,15 @@ export interface AnswerBody {
 
 export interface Answered {
   readonly kind: "answered";
+  readonly token: Token;
   readonly body: AnswerBody;
   readonly json: string;
 }
 
-/** How one request to one node ended. `lost`: nothing came back, or nothing that a node would say. */
+/** How one request to one node ended. `lost`: nothing came back, or nothing that a node said. */
 export type Attempt =
   | Answered
-  | { readonly kind: "refused"; readonly code: Code; readonly message: string }
+  | { readonly kind: "refused"; readonly code: Code; readonly message: string; readonly token: Token | undefined }
   | {
       readonly kind: "lost";
       readonly code: "deadline" | "unavailable";
@@ -50,10 +54,24 @@ export class Transport {
     this.#secure = new https.Agent({ keepAlive: true, ca: authority, rejectUnauthorized: true });
   }
 
-  post(url: URL, headers: Record<string, string>, body: string, waitMs: number): Promise<Attempt> {
-    const secure = url.protocol === "https:";
-    const agent = secure ? this.#secure : this.#plain;
-    const request = (secure ? https : http).request(url, { method: "POST", headers, agent });
+  get(url: string, headers: Record<string, string>): Promise<unknown> {
+    return new Promise((resolve, reject) => {
+      this.#request(url, { headers, signal: AbortSignal.timeout(1_000) })
+        .on("response", (response) => resolve(readJson(response)))
+        .on("error", reject)
+        .end();
+    });
+  }
+
+  post(
+    url: string,
+    headers: Record<string, string>,
+    body: string,
+    waitMs: number,
+    abandon: AbortSignal,
+  ): Promise<Attempt> {
+    const secure = url.startsWith("https:");
+    const request = this.#request(url, { method: "POST", headers });
     return new Promise((resolve) => {
       let sent = false;
       const timer = setTimeout(() => lose("deadline", `no answer in ${waitMs} ms`), waitMs);
@@ -67,6 +85,8 @@ export class Transport {
         sent = true;
         request.end(body);
       }
+      const giveUp = () => lose("deadline", "abandoned");
+      abandon.addEventListener("abort", giveUp);
       request.on("socket", (socket) =>
         socket.connecting ? socket.once(secure ? "secureConnect" : "connect", send) : send(),
       );
@@ -84,7 +104,8 @@ export class Transport {
         });
         response.on("end", () => {
           clearTimeout(timer);
-          resolve(interpret(response.statusCode ?? 0, Buffer.concat(chunks).toString()));
+          abandon.removeEventListener("abort", giveUp);
+          resolve(interpret(response, Buffer.concat(chunks).toString()));
         });
       });
     });
@@ -94,26 +115,31 @@ export class Transport {
     this.#plain.destroy();
     this.#secure.destroy();
   }
+
+  #request(url: string, options: http.RequestOptions): http.ClientRequest {
+    return url.startsWith("https:")
+      ? https.request(url, { ...options, agent: this.#secure })
+      : http.request(url, { ...options, agent: this.#plain });
+  }
 }
 
-function interpret(status: number, json: string): Attempt {
+function interpret({ statusCode, headers }: http.IncomingMessage, json: string): Attempt {
   const body = tryParse(json);
-  if (
-    status === 200 &&
-    body.result !== undefined &&
-    typeof body.token === "string" &&
-    /^-?\d+$/.test(`${body.frame}`)
-  ) {
-    return { kind: "answered", body: body as AnswerBody, json };
+  const token =
+    typeof body.token === "string" && /^-?\d+$/.test(`${body.frame}`)
+      ? { frame: `${body.frame}`, text: body.token }
+      : undefined;
+  if (statusCode === 200 && body.result !== undefined && token) {
+    return { kind: "answered", token, body: body as AnswerBody, json };
   }
-  if (status >= 400 && typeof body.error?.code === "string") {
-    return { kind: "refused", code: body.error.code, message: body.error.message ?? "" };
+  if (VERDICT in headers && typeof body.error?.code === "string") {
+    return { kind: "refused", code: body.error.code, message: body.error.message ?? "", token };
   }
-  // Such as a proxy's error page, which says nothing of what the node did.
+  // Such as a gateway's error, which says nothing of what the node did.
   return {
     kind: "lost",
     code: "unavailable",
-    message: `status ${status} with a body that is not Stillframe's`,
+    message: `status ${statusCode} in a reply that is not a node's`,
     sent: true,
   };
 }

@@ -5,7 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { CallError, StillframeClient } from "../src/index.js";
-import { answer, freeze, hangUp, type MockNode, mockNode, refuse, reply, type Step } from "./mock.js";
+import { answer, freeze, hangUp, type MockNode, mockNode, refuse, reply, type Step, verdict } from "./mock.js";
 
 const BRIEF = { deadlineMs: 400 };
 const NOT_SENT = { code: /^(unavailable|deadline)$/ };
@@ -102,6 +102,8 @@ const doubtfulEndings: Record<string, Step> = {
   "a stalled body": (response) => response.writeHead(200).write("{"),
   outcome_unknown: refuse("outcome_unknown"),
   "a proxy's page": reply(502, "<h1>Bad gateway</h1>"),
+  "a gateway's timeout": reply(504, '{"error":{"code":"GatewayTimeout"}}'),
+  "a gateway in a node's words": reply(503, '{"error":{"code":"unavailable","message":"no upstream"}}'),
   "a foreign success": reply(200, "null"),
 };
 
@@ -169,4 +171,48 @@ test("sends its key only to a node that the authority vouches for", async (t) =>
   await client.read("cell-0", "get");
 
   assert.deepEqual(node.header("authorization"), ["Bearer secret", "Bearer secret"]);
+});
+
+test("a service's refusal advances the token, and settles any doubt", async (t) => {
+  const taken = verdict({ error: { code: "rejected", message: "taken" }, frame: "12", token: "t12" });
+  const client = clientOf(await mockNode(t, [hangUp, taken]));
+  await assert.rejects(client.update("cell-0", "put"), { code: "rejected" });
+  assert.deepEqual(client.token, { frame: "12", text: "t12" });
+});
+
+test("finds the readers, but never goes round a gateway, whose path it keeps", async (t) => {
+  const voter = await mockNode(t, [answer(1, "1")]);
+  const reader = await mockNode(t, [answer(1, "2")]);
+  voter.nodes.push({ url: voter.url }, { url: reader.url, reader: true });
+  const behindGateway = new StillframeClient({ nodes: [`${voter.url}/shop/`] });
+  const pinned = new StillframeClient({ nodes: [voter.url], onlyGivenNodes: true });
+  const direct = clientOf(voter);
+  for (let tries = 0; tries < 1_000 && reader.seen.length < 20; tries++) {
+    assert.equal((await behindGateway.read("cell-0", "get")).result, 1);
+    assert.equal((await pinned.read("cell-0", "get")).result, 1);
+    await direct.read("cell-0", "get");
+  }
+  assert.equal((await direct.read("cell-0", "get")).result, 2);
+  assert.equal(voter.seen[0]?.path, "/shop/v1/read/cell-0/get");
+});
+
+test("a read that one node keeps is answered by another within its first attempt", async (t) => {
+  const frozen = await mockNode(t, [freeze]);
+  const well = await mockNode(t, [answer(1, "7")]);
+  const client = clientOf(frozen, well);
+  for (let i = 0; i < 2; i++) {
+    assert.equal((await client.read("cell-0", "get")).result, 7);
+  }
+  assert.equal(frozen.seen.length, 1);
+  assert.ok(well.header("stillframe-deadline-ms").every((ms) => Number(ms) <= 900));
+});
+
+test("an overloaded cluster gets few more attempts than calls", async (t) => {
+  const node = await mockNode(t, [refuse("overloaded")]);
+  const client = clientOf(node);
+  const began = performance.now();
+  await Promise.allSettled(
+    Array.from({ length: 200 }, () => client.read("cell-0", "get", null, { deadlineMs: 1_000 })),
+  );
+  assert.ok(node.seen.length <= 200 + 100 + (performance.now() - began) / 50, `${node.seen.length} attempts`);
 });

@@ -13,6 +13,8 @@ export type Step = (response: http.ServerResponse) => void;
 export interface MockNode {
   readonly url: string;
   readonly seen: { path: string | undefined; headers: http.IncomingHttpHeaders; body: string }[];
+  /** What it says of the cluster's nodes. */
+  readonly nodes: object[];
   /** One header of each request so far. */
   header(name: string): unknown[];
   stop(): void;
@@ -30,14 +32,23 @@ export function answer(frame: number | bigint, result: string): Step {
 }
 
 export function refuse(code: string): Step {
-  return reply(503, JSON.stringify({ error: { code, message: "because" } }));
+  return verdict({ error: { code, message: "because" } });
+}
+
+export function verdict(body: object): Step {
+  return (response) => response.writeHead(503, { "Stillframe-Verdict": "true" }).end(JSON.stringify(body));
 }
 
 /** A node on loopback that follows a script, and repeats its last step. */
 export async function mockNode(t: TestContext, script: Step[], tls?: https.ServerOptions): Promise<MockNode> {
   const seen: MockNode["seen"] = [];
+  const nodes: object[] = [];
   const server = tls ? https.createServer(tls) : http.createServer();
   server.on("request", async (request, response) => {
+    if (request.url?.endsWith("/v1/nodes")) {
+      response.end(JSON.stringify({ nodes }));
+      return;
+    }
     seen.push({ path: request.url, headers: request.headers, body: await text(request) });
     script[Math.min(seen.length, script.length) - 1]?.(response);
   });
@@ -45,7 +56,7 @@ export async function mockNode(t: TestContext, script: Step[], tls?: https.Serve
   const stop = () => server.close().closeAllConnections();
   t.after(stop);
   const header = (name: string) => seen.map((each) => each.headers[name]);
-  return { url: `${tls ? "https" : "http"}://127.0.0.1:${port}`, seen, header, stop };
+  return { url: `${tls ? "https" : "http"}://127.0.0.1:${port}`, seen, nodes, header, stop };
 }
 
 async function listen(server: http.Server): Promise<number> {

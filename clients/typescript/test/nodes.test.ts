@@ -4,12 +4,8 @@ import { Nodes } from "../src/nodes.js";
 
 function threeNodes() {
   const clock = { nowMs: 0 };
-  const nodes = new Nodes(
-    [..."abc"].map((name) => new URL(`node:${name}`)),
-    0,
-    () => clock.nowMs,
-  );
-  const picks = (count: number) => Array.from({ length: count }, () => nodes.pick().url.pathname).join("");
+  const nodes = new Nodes([..."abc"], 0, () => clock.nowMs);
+  const picks = (count: number) => Array.from({ length: count }, () => nodes.pick().url).join("");
   return { clock, nodes, picks };
 }
 
@@ -46,8 +42,19 @@ test("when all have failed, each still gets its turn", () => {
   const { clock, nodes } = threeNodes();
   for (const name of "abcabc") {
     const node = nodes.pick();
-    assert.equal(node.url.pathname, name);
+    assert.equal(node.url, name);
     nodes.silent(node);
     clock.nowMs++;
   }
+});
+
+test("readers take all calls by weight while any is well", () => {
+  const { nodes, picks } = threeNodes();
+  nodes.learn([{ url: "a" }, { url: "x", reader: true, weight: 2 }, { url: "y", reader: true }]);
+  assert.equal(picks(6), "xyxxyx");
+  nodes.overloaded(nodes.pick());
+  nodes.silent(nodes.pick());
+  assert.equal(picks(3), "xxx");
+  nodes.refused(nodes.pick());
+  assert.deepEqual([...picks(3)].sort(), ["a", "b", "c"]);
 });

@@ -98,13 +98,20 @@ final class CallCommand implements Callable<Integer> {
                     ? folder.config().member(node)
                     : client.anyReady(folder.config().members());
             HttpResponse<byte[]> response = send(client, target, request(client, target, tokenFile), timeout);
+            if (response.statusCode() != 200
+                    && response.headers().firstValue("Stillframe-Verdict").isEmpty()) {
+                throw inDoubt(
+                        new ClusterException("status " + response.statusCode() + " in a reply that is not a node's"));
+            }
             JsonNode answer = new ObjectMapper().readTree(response.body());
+            if (answer.has("token")) {
+                keepToken(tokenFile, answer.path("token").asText());
+            }
             if (response.statusCode() != 200) {
                 throw failure(answer.path("error"), tokenFile);
             }
             System.out.writeBytes(response.body());
             System.out.println();
-            keepToken(tokenFile, answer.path("token").asText());
             return 0;
         }
     }
@@ -126,10 +133,14 @@ final class CallCommand implements Callable<Integer> {
         try {
             return client.send(target.node(), request, timeout);
         } catch (ClusterException e) {
-            throw kind == Kind.READ
-                    ? e
-                    : new ClusterException(Code.OUTCOME_UNKNOWN.label() + ": " + e.getMessage() + howToRetry(), e);
+            throw inDoubt(e);
         }
+    }
+
+    private ClusterException inDoubt(ClusterException lost) {
+        return kind == Kind.READ
+                ? lost
+                : new ClusterException(Code.OUTCOME_UNKNOWN.label() + ": " + lost.getMessage() + howToRetry(), lost);
     }
 
     private String howToRetry() {

@@ -1,15 +1,17 @@
 package dev.stillframe.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
 
 /** How one request to one node ended. */
 sealed interface Attempt {
     record Answered(Token token, JsonNode tree, String json) implements Attempt {}
 
-    record Refused(Code code, String message) implements Attempt {}
+    /** @param token that of the state which a service's refusal came from */
+    record Refused(Code code, String message, @Nullable Token token) implements Attempt {}
 
     /**
-     * Nothing came back, or nothing that a node would say.
+     * Nothing came back, or nothing that a node said.
      *
      * @param sent whether the node may have the request
      */

@@ -1,6 +1,5 @@
 package dev.stillframe.client;
 
-import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -20,35 +19,46 @@ final class Call {
     private static final long FIRST_PAUSE_MS = 4;
     private static final long MAX_PAUSE_MS = 500;
 
-    /** Makes one attempt. */
+    /** The client's side of a call. */
     interface Sender {
-        Attempt send(URI node, long waitMs);
+        Flight send(Address node, long waitMs);
+
+        /** Hears an answer or a service's refusal. */
+        void heard(Address node, Token token);
     }
 
+    private record Ended(Nodes.Node node, Attempt attempt) {}
+
     private final Nodes nodes;
+    private final Pace pace;
     private final Sender sender;
     private final @Nullable String idempotencyKey;
     private final long deadlineNanos;
     private long patienceMs = FIRST_PATIENCE_MS;
+    private long pauseMs = FIRST_PAUSE_MS;
 
-    /** Whether an attempt may have run, or may still. No later refusal can undo that. */
+    /** Whether an attempt may have run, or may still. Only the service's own verdict can undo that. */
     private boolean inDoubt;
 
     /** @param idempotencyKey null for a read */
-    Call(Nodes nodes, Sender sender, @Nullable String idempotencyKey, Duration deadline) {
+    Call(Nodes nodes, Pace pace, Sender sender, @Nullable String idempotencyKey, Duration deadline) {
         this.nodes = nodes;
+        this.pace = pace;
         this.sender = sender;
         this.idempotencyKey = idempotencyKey;
         this.deadlineNanos = System.nanoTime() + deadline.toNanos();
     }
 
     Attempt.Answered run() {
-        for (long pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, MAX_PAUSE_MS)) {
-            Nodes.Node node = nodes.pick();
+        while (true) {
+            Ended ended = attempt();
+            Nodes.Node node = ended.node();
             Attempt.Refused failure;
-            switch (sender.send(node.url, Math.clamp(remainingMs(), 1, patienceMs))) {
+            switch (ended.attempt()) {
                 case Attempt.Answered answered -> {
                     nodes.served(node);
+                    pace.answered();
+                    sender.heard(node.address, answered.token());
                     return answered;
                 }
                 case Attempt.Refused refused -> failure = onRefused(node, refused);
@@ -57,19 +67,54 @@ final class Call {
             if (failure.code() == Code.DEADLINE || failure.code() == Code.OUTCOME_UNKNOWN) {
                 patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS);
             }
-            if (!failure.code().isWorthRetrying() || !pause(pauseMs)) {
+            if (!failure.code().isWorthRetrying() || !backOff(failure.code())) {
                 throw exception(failure);
             }
         }
     }
 
+    /** Asks one node. A read that it keeps for unusually long goes to a second too, and the first answer stands. */
+    private Ended attempt() {
+        Nodes.Node node = nodes.pick();
+        Flight first = sender.send(node.address, Math.clamp(remainingMs(), 1, patienceMs));
+        if (idempotencyKey != null) {
+            return new Ended(node, first.await());
+        }
+        first.awaitEither(first, Math.min(pace.hedgeMs(), first.remainingMs()));
+        boolean late = !first.hasEnded() && first.remainingMs() > MIN_RETRY_MS;
+        Nodes.Node spare = late && pace.spend() ? nodes.pickBeside(node) : null;
+        Ended ended = spare == null ? new Ended(node, first.await()) : race(node, first, spare);
+        if (ended.attempt() instanceof Attempt.Answered) {
+            pace.readTook(first.elapsedMs());
+        }
+        return ended;
+    }
+
+    private Ended race(Nodes.Node slow, Flight first, Nodes.Node spare) {
+        Flight second = sender.send(spare.address, first.remainingMs());
+        first.awaitEither(second, first.remainingMs());
+        if (second.hasEnded() && !first.hasEnded() && second.await() instanceof Attempt.Answered answered) {
+            first.abandon();
+            nodes.refused(slow);
+            return new Ended(spare, answered);
+        }
+        Attempt attempt = first.await();
+        second.abandon();
+        return new Ended(slow, attempt);
+    }
+
     private Attempt.Refused onRefused(Nodes.Node node, Attempt.Refused refused) {
-        if (refused.code().isAboutTheNode()) {
-            nodes.refused(node);
-        } else {
-            nodes.served(node);
+        switch (refused.code()) {
+            case OVERLOADED -> nodes.overloaded(node);
+            case UNAVAILABLE, OUTCOME_UNKNOWN -> nodes.refused(node);
+            default -> nodes.served(node);
         }
         inDoubt |= refused.code() == Code.OUTCOME_UNKNOWN;
+        if (refused.token() != null) {
+            // The update is in the log under its key, so this is what became of every attempt.
+            inDoubt = false;
+            sender.heard(node.address, refused.token());
+        }
         return refused;
     }
 
@@ -77,17 +122,28 @@ final class Call {
         nodes.silent(node);
         inDoubt |= lost.sent();
         return new Attempt.Refused(
-                lost.timedOut() ? Code.DEADLINE : Code.UNAVAILABLE, node.url + ": " + lost.message());
+                lost.timedOut() ? Code.DEADLINE : Code.UNAVAILABLE, node.address.url() + ": " + lost.message(), null);
     }
 
-    /** Waits a random while, so that clients do not return in step. Returns whether to try again. */
-    private boolean pause(long boundMs) {
+    /** Returns whether to try again. Where the cluster is short of time, a retry also waits for the client's pace. */
+    private boolean backOff(Code code) {
+        do {
+            if (!pause()) {
+                return false;
+            }
+        } while ((code == Code.OVERLOADED || code == Code.DEADLINE) && !pace.spend());
+        return true;
+    }
+
+    /** Waits a random while, so that clients do not return in step. Returns whether any time is left. */
+    private boolean pause() {
         long spareMs = remainingMs() - MIN_RETRY_MS;
         if (spareMs <= 0) {
             return false;
         }
         try {
-            Thread.sleep(Math.min(spareMs, ThreadLocalRandom.current().nextLong(boundMs / 2, boundMs)));
+            Thread.sleep(Math.min(spareMs, ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs)));
+            pauseMs = Math.min(2 * pauseMs, MAX_PAUSE_MS);
             return true;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

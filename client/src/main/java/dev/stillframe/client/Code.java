@@ -38,11 +38,9 @@ public enum Code {
     }
 
     boolean isWorthRetrying() {
-        return isAboutTheNode() || this == DEADLINE || this == CONFLICT;
-    }
-
-    /** Whether other nodes may well be better off than the one that said this. */
-    boolean isAboutTheNode() {
-        return this == UNAVAILABLE || this == OVERLOADED || this == OUTCOME_UNKNOWN;
+        return switch (this) {
+            case UNAVAILABLE, OVERLOADED, OUTCOME_UNKNOWN, DEADLINE, CONFLICT -> true;
+            default -> false;
+        };
     }
 }

@@ -2,29 +2,45 @@ package dev.stillframe.client;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.introspect.VirtualAnnotatedMember;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
+import com.fasterxml.jackson.databind.ser.impl.AttributePropertyWriter;
+import com.fasterxml.jackson.databind.util.SimpleBeanPropertyDefinition;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import com.fasterxml.jackson.datatype.jsr310.deser.YearMonthDeserializer;
+import com.fasterxml.jackson.datatype.jsr310.ser.YearMonthSerializer;
+import java.io.IOException;
+import java.time.YearMonth;
+import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Jackson, set up to agree with a cluster's JSON, so that an application's own records work with no annotations. */
@@ -41,7 +57,11 @@ final class Json {
                     .streamReadConstraints(ANY_LENGTH)
                     .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
                     .build())
-            .addModules(new Jdk8Module(), new JavaTimeModule())
+            .addModules(
+                    new Jdk8Module(),
+                    new JavaTimeModule(),
+                    months(),
+                    Maps.module().addAbstractTypeMapping(Set.class, LinkedHashSet.class))
             .annotationIntrospector(new Conventions())
             // A newer version of the application may have added fields.
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -50,6 +70,21 @@ final class Json {
             .build();
 
     private Json() {}
+
+    /** Jackson leaves the sign off a month beyond the year 9999. */
+    private static SimpleModule months() {
+        DateTimeFormatter month = DateTimeFormatter.ofPattern("uuuu-MM");
+        return new SimpleModule("months")
+                .addSerializer(YearMonth.class, new YearMonthSerializer(month))
+                .addDeserializer(YearMonth.class, new YearMonthDeserializer(month))
+                .addKeySerializer(YearMonth.class, new JsonSerializer<YearMonth>() {
+                    @Override
+                    public void serialize(YearMonth key, JsonGenerator out, SerializerProvider provider)
+                            throws IOException {
+                        out.writeFieldName(month.format(key));
+                    }
+                });
+    }
 
     static byte[] write(@Nullable Object argument) {
         try {
@@ -102,9 +137,30 @@ final class Json {
             if (!(annotated instanceof AnnotatedClass) || !(isFamily(type) || isVariant(type))) {
                 return super.findPolymorphicTypeInfo(config, annotated);
             }
+            if (config instanceof SerializationConfig) {
+                return null;
+            }
             Class<?> ifUnnamed = type.isRecord() ? type : null;
             return JsonTypeInfo.Value.construct(
                     JsonTypeInfo.Id.SIMPLE_NAME, JsonTypeInfo.As.PROPERTY, DISCRIMINATOR, ifUnnamed, false, null, null);
+        }
+
+        /** As a field of its own, since Jackson names a subtype only where erasure has left it the declared type. */
+        @Override
+        public void findAndAddVirtualProperties(
+                MapperConfig<?> config, AnnotatedClass type, List<BeanPropertyWriter> properties) {
+            super.findAndAddVirtualProperties(config, type, properties);
+            if (isVariant(type.getRawType())) {
+                JavaType text = config.constructType(String.class);
+                var field = SimpleBeanPropertyDefinition.construct(
+                        config, new VirtualAnnotatedMember(type, type.getRawType(), DISCRIMINATOR, text));
+                properties.addFirst(new AttributePropertyWriter(DISCRIMINATOR, field, type.getAnnotations(), text) {
+                    @Override
+                    protected Object value(Object variant, JsonGenerator out, SerializerProvider provider) {
+                        return variant.getClass().getSimpleName();
+                    }
+                });
+            }
         }
 
         @Override

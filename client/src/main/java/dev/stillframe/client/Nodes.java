@@ -1,20 +1,30 @@
 package dev.stillframe.client;
 
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the nodes in turn, and passes over those that have lately failed. When such a node's time is up, one call tries
- * it, while the others keep away until that call has succeeded.
+ * Takes the readers in turn, or the other nodes if no reader will do, and passes over those that have lately failed. When
+ * such a node's time is up, one call tries it, while the others keep away until that call has succeeded.
  */
 final class Nodes {
     private static final long FIRST_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(16);
+    private static final int MOST_WEIGHT = 256;
+
+    /** A node as the cluster lists it. */
+    record Listed(URI url, boolean reader, int weight) {}
 
     static final class Node {
-        final URI url;
+        final Address address;
 
         /** Zero while the node is in good standing. */
         private long penaltyNanos;
@@ -22,38 +32,63 @@ final class Nodes {
         private long avoidedUntil;
 
         private Node(URI url) {
-            this.url = url;
+            this.address = new Address(url);
         }
     }
 
-    private final List<Node> nodes;
+    private final List<URI> given;
     private final LongSupplier nanoClock;
-    private int next;
+    private Map<URI, Node> known = Map.of();
 
-    Nodes(List<URI> urls, int first, LongSupplier nanoClock) {
-        this.nodes = urls.stream().map(Node::new).toList();
-        this.next = first;
+    /** Each reader, as often as its weight says. */
+    private List<Node> readers = List.of();
+
+    private List<Node> others = List.of();
+    private long turn;
+
+    Nodes(List<URI> given, int first, LongSupplier nanoClock) {
+        this.given = given;
+        this.turn = first;
         this.nanoClock = nanoClock;
+        learn(List.of());
+    }
+
+    /** Takes the cluster's list. The nodes that the client was given stay, in case all of those go. */
+    synchronized void learn(List<Listed> listed) {
+        Map<URI, Integer> weights = new LinkedHashMap<>();
+        given.forEach(url -> weights.put(url, 0));
+        listed.forEach(node -> weights.put(node.url(), node.reader() ? Math.clamp(node.weight(), 1, MOST_WEIGHT) : 0));
+        Map<URI, Node> before = known;
+        known = new HashMap<>();
+        readers = new ArrayList<>();
+        others = new ArrayList<>();
+        for (int round = 0; round < MOST_WEIGHT; round++) {
+            for (Map.Entry<URI, Integer> each : weights.entrySet()) {
+                if (round == 0 || round < each.getValue()) {
+                    Node node = known.computeIfAbsent(each.getKey(), url -> before.getOrDefault(url, new Node(url)));
+                    (each.getValue() > 0 ? readers : others).add(node);
+                }
+            }
+        }
     }
 
     /** If every node is being avoided, picks the one whose time is up soonest. */
     synchronized Node pick() {
-        long now = nanoClock.getAsLong();
-        Node best = nodes.get(next);
-        for (int i = 0; i < nodes.size(); i++) {
-            Node node = nodes.get(next);
-            next = (next + 1) % nodes.size();
-            if (node.penaltyNanos == 0) {
-                return node;
-            }
-            if (node.avoidedUntil - now <= 0) {
-                avoid(node, Math.min(2 * node.penaltyNanos, MAX_PENALTY_NANOS));
-                return node;
-            }
-            best = node.avoidedUntil - best.avoidedUntil < 0 ? node : best;
+        Node node = pickBeside(null);
+        if (node == null) {
+            long now = nanoClock.getAsLong();
+            node = known.values().stream()
+                    .min(Comparator.<Node>comparingLong(each -> each.avoidedUntil - now))
+                    .orElseThrow();
+            avoid(node, node.penaltyNanos);
         }
-        avoid(best, best.penaltyNanos);
-        return best;
+        return node;
+    }
+
+    /** Another node that is not being avoided, if there is one. */
+    synchronized @Nullable Node pickBeside(@Nullable Node busy) {
+        Node reader = next(readers, busy);
+        return reader != null ? reader : next(others, busy);
     }
 
     synchronized void served(Node node) {
@@ -65,8 +100,31 @@ final class Nodes {
         avoid(node, FIRST_PENALTY_NANOS);
     }
 
+    /** A busy reader stays in use, since the other nodes would only pass their reads on to it. */
+    synchronized void overloaded(Node node) {
+        if (readers.contains(node)) {
+            served(node);
+        } else {
+            refused(node);
+        }
+    }
+
     synchronized void silent(Node node) {
+        node.address.forget();
         avoid(node, Math.max(node.penaltyNanos, FIRST_PENALTY_NANOS));
+    }
+
+    private @Nullable Node next(List<Node> line, @Nullable Node busy) {
+        long now = nanoClock.getAsLong();
+        for (int skipped = 0; skipped < line.size(); skipped++) {
+            Node node = line.get((int) ((turn + skipped) % line.size()));
+            if (!node.equals(busy) && (node.penaltyNanos == 0 || node.avoidedUntil - now <= 0)) {
+                turn += skipped + 1;
+                avoid(node, Math.min(2 * node.penaltyNanos, MAX_PENALTY_NANOS));
+                return node;
+            }
+        }
+        return null;
     }
 
     private void avoid(Node node, long penaltyNanos) {

@@ -27,15 +27,22 @@ public final class StillframeClient implements AutoCloseable {
     /** The JDK sends a question mark for these, or trims them, which would make different keys one. */
     private static final Pattern ALTERED_IN_A_HEADER = Pattern.compile("^ +| +$|[^ -~]+");
 
+    private static final String LOOPBACK = "localhost|127(\\.\\d+){3}|\\[::1]";
+
     private final Nodes nodes;
+    private final Pace pace = new Pace(System::nanoTime);
+    private final @Nullable Discovery discovery;
     private final Transport transport;
     private final @Nullable String key;
     private @Nullable Token token;
 
-    private StillframeClient(List<URI> urls, @Nullable String key, @Nullable SSLContext tls) {
-        this.nodes = new Nodes(urls, ThreadLocalRandom.current().nextInt(urls.size()), System::nanoTime);
-        this.transport = new Transport(tls);
-        this.key = key;
+    private StillframeClient(Builder from) {
+        this.nodes = new Nodes(from.urls, ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE), System::nanoTime);
+        this.transport = new Transport(from.tls);
+        this.key = from.key;
+        this.discovery = from.discovers
+                ? new Discovery(nodes, url -> transport.get(authorized().uri(url)))
+                : null;
     }
 
     /** @param urls of some or all of the nodes, such as {@code http://127.0.0.1:7000} */
@@ -107,24 +114,42 @@ public final class StillframeClient implements AutoCloseable {
                 : null;
         HttpRequest.Builder head = head(options, idempotencyKey);
         byte[] body = Json.write(argument);
-        Call.Sender sender = (node, waitMs) -> transport.post(
+        Call.Sender sender = new Call.Sender() {
+            @Override
+            public Flight send(Address node, long waitMs) {
                 // The node gets less than we wait, so that its own account of a delay can still reach us.
-                head.copy()
-                        .uri(node.resolve(path))
-                        .header("Stillframe-Deadline-Ms", Long.toString(waitMs - waitMs / 10)),
-                body,
-                waitMs);
-        Attempt.Answered answered = new Call(nodes, sender, idempotencyKey, options.deadline()).run();
-        observe(answered.token());
-        return answered;
+                String allowedMs = Long.toString(Math.max(1, waitMs - waitMs / 10));
+                return transport.post(
+                        head.copy().uri(node.resolve(path)).header("Stillframe-Deadline-Ms", allowedMs), body, waitMs);
+            }
+
+            @Override
+            public void heard(Address node, Token seen) {
+                observe(seen);
+                if (discovery != null) {
+                    discovery.reached(node);
+                }
+            }
+        };
+        return new Call(nodes, pace, sender, idempotencyKey, options.deadline()).run();
+    }
+
+    /** Whether a key may be sent there. */
+    static boolean isSafe(URI url) {
+        String host = url.getHost();
+        return host != null
+                && ("https".equals(url.getScheme()) || ("http".equals(url.getScheme()) && host.matches(LOOPBACK)));
+    }
+
+    private HttpRequest.Builder authorized() {
+        return key == null
+                ? HttpRequest.newBuilder()
+                : HttpRequest.newBuilder().header("Authorization", "Bearer " + key);
     }
 
     private HttpRequest.Builder head(Options options, @Nullable String idempotencyKey) {
-        HttpRequest.Builder head = HttpRequest.newBuilder().header("Content-Type", "application/json");
+        HttpRequest.Builder head = authorized().header("Content-Type", "application/json");
         token().ifPresent(seen -> head.header("Stillframe-Token", seen.text()));
-        if (key != null) {
-            head.header("Authorization", "Bearer " + key);
-        }
         if (idempotencyKey != null) {
             head.header(
                     "Idempotency-Key",
@@ -150,24 +175,31 @@ public final class StillframeClient implements AutoCloseable {
 
     /** A cluster on loopback needs only its nodes. Any other needs a key and its authority too. */
     public static final class Builder {
-        private static final String LOOPBACK = "localhost|127(\\.\\d+){3}|\\[::1]";
-
         private final List<URI> urls;
         private @Nullable String key;
         private @Nullable SSLContext tls;
+        private boolean discovers = true;
 
         private Builder(List<String> urls) {
-            this.urls = urls.stream().map(URI::create).toList();
+            this.urls = urls.stream().map(Address::base).toList();
             if (urls.isEmpty()) {
                 throw new IllegalArgumentException("a client needs the URL of at least one node");
             }
             for (URI url : this.urls) {
-                String host = url.getHost();
-                boolean local = "http".equals(url.getScheme()) && host != null && host.matches(LOOPBACK);
-                if (!local && !("https".equals(url.getScheme()) && host != null)) {
+                if (!isSafe(url)) {
                     throw new IllegalArgumentException("a node's URL is https, or http on loopback, not " + url);
                 }
+                if (url.getRawQuery() != null || url.getRawFragment() != null || url.getRawUserInfo() != null) {
+                    throw new IllegalArgumentException(
+                            "the URL of " + url.getHost() + " may have a path, but no user, query or fragment");
+                }
             }
+        }
+
+        /** Keeps to the given nodes, and does not look for the cluster's readers. */
+        public Builder onlyGivenNodes() {
+            this.discovers = false;
+            return this;
         }
 
         /** A client key, such as the text of the cluster folder's {@code client.key}. */
@@ -183,7 +215,7 @@ public final class StillframeClient implements AutoCloseable {
         }
 
         public StillframeClient build() {
-            return new StillframeClient(urls, key, tls);
+            return new StillframeClient(this);
         }
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -14,9 +15,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -54,57 +53,32 @@ final class Transport implements AutoCloseable {
         }
     }
 
-    /** An interrupt ends the attempt, and stays set. */
-    Attempt post(HttpRequest.Builder request, byte[] argument, long waitMs) {
+    Flight post(HttpRequest.Builder request, byte[] argument, long waitMs) {
         if (http.isTerminated()) {
             throw new IllegalStateException("the client is closed");
         }
         GatedBody body = new GatedBody(argument);
         // A request's own timeout would stop counting once the answer's head has arrived.
-        CompletableFuture<HttpResponse<String>> pending = http.sendAsync(
-                request.POST(body).build(),
+        return new Flight(send(request.POST(body)), body, waitMs);
+    }
+
+    /** Gives up soon, since closing the client waits for it. */
+    CompletableFuture<JsonNode> get(HttpRequest.Builder request) {
+        CompletableFuture<HttpResponse<String>> response = send(request);
+        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> response.cancel(true));
+        return response.thenApply(answer -> {
+            try {
+                return Json.MAPPER.readTree(answer.body());
+            } catch (JsonProcessingException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private CompletableFuture<HttpResponse<String>> send(HttpRequest.Builder request) {
+        return http.sendAsync(
+                request.build(),
                 HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofString(), MAX_ANSWER_BYTES));
-        try {
-            return interpret(pending.get(waitMs, TimeUnit.MILLISECONDS));
-        } catch (TimeoutException e) {
-            return new Attempt.Lost(body.close(), true, "no answer in " + waitMs + " ms");
-        } catch (ExecutionException e) {
-            return new Attempt.Lost(body.close(), false, String.valueOf(e.getCause()));
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            return new Attempt.Lost(body.close(), false, "interrupted");
-        } finally {
-            pending.cancel(true);
-        }
-    }
-
-    private static Attempt interpret(HttpResponse<String> response) {
-        try {
-            JsonNode tree = Json.MAPPER.readTree(response.body());
-            JsonNode error = tree.path("error");
-            if (response.statusCode() == 200
-                    && tree.has("result")
-                    && tree.path("token").isTextual()) {
-                Token token = new Token(
-                        Long.parseLong(tree.path("frame").asText()),
-                        tree.path("token").asText());
-                return new Attempt.Answered(token, tree, response.body());
-            }
-            if (response.statusCode() >= 400 && error.path("code").isTextual()) {
-                return new Attempt.Refused(
-                        Code.of(error.path("code").asText()),
-                        error.path("message").asText());
-            }
-            return foreign(response);
-        } catch (JsonProcessingException | NumberFormatException e) {
-            return foreign(response);
-        }
-    }
-
-    /** Such as a proxy's error page, which says nothing of what the node did. */
-    private static Attempt foreign(HttpResponse<String> response) {
-        return new Attempt.Lost(
-                true, false, "status " + response.statusCode() + " with a body that is not Stillframe's");
     }
 
     @Override

@@ -38,6 +38,10 @@ final class MockNode implements AutoCloseable {
     static final Step FREEZE = exchange -> new CountDownLatch(1).await();
 
     final List<Seen> seen = new CopyOnWriteArrayList<>();
+
+    /** What it says of the cluster's nodes. */
+    volatile String nodes = "[]";
+
     private final HttpServer server;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -47,8 +51,12 @@ final class MockNode implements AutoCloseable {
         server.setExecutor(threads);
         server.createContext("/", exchange -> {
             String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
-            seen.add(new Seen(exchange.getRequestURI().getRawPath(), exchange.getRequestHeaders(), body));
             try {
+                if (exchange.getRequestURI().getPath().endsWith("/v1/nodes")) {
+                    reply(200, "{\"nodes\":" + nodes + "}").run(exchange);
+                    return;
+                }
+                seen.add(new Seen(exchange.getRequestURI().getRawPath(), exchange.getRequestHeaders(), body));
                 script[Math.min(seen.size(), script.length) - 1].run(exchange);
             } catch (InterruptedException closing) {
                 exchange.close();
@@ -109,7 +117,19 @@ final class MockNode implements AutoCloseable {
     }
 
     static Step refuse(String code) {
-        return reply(503, "{\"error\":{\"code\":\"" + code + "\",\"message\":\"because\"}}");
+        return verdict("{\"error\":{\"code\":\"" + code + "\",\"message\":\"because\"}}");
+    }
+
+    static Step reject(long frame) {
+        return verdict("{\"error\":{\"code\":\"rejected\",\"message\":\"taken\"},\"frame\":\"%d\",\"token\":\"t%d\"}"
+                .formatted(frame, frame));
+    }
+
+    private static Step verdict(String body) {
+        return exchange -> {
+            exchange.getResponseHeaders().add("Stillframe-Verdict", "true");
+            reply(503, body).run(exchange);
+        };
     }
 
     String url() {

@@ -3,6 +3,7 @@ package dev.stillframe.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,9 @@ class NodesTest {
             new Nodes(Stream.of("a", "b", "c").map(URI::create).toList(), 0, () -> nowMs * 1_000_000);
 
     private String picks(int count) {
-        return Stream.generate(() -> nodes.pick().url.toString()).limit(count).collect(Collectors.joining());
+        return Stream.generate(() -> nodes.pick().address.url().toString())
+                .limit(count)
+                .collect(Collectors.joining());
     }
 
     @Test
@@ -36,6 +39,23 @@ class NodesTest {
         assertThat(picks(3)).isEqualTo("abc");
     }
 
+    private static Nodes.Listed listed(String url, int weight) {
+        return new Nodes.Listed(URI.create(url), weight > 0, weight);
+    }
+
+    @Test
+    void readersTakeAllCallsByWeightWhileAnyIsWell() {
+        nodes.learn(List.of(listed("a", 0), listed("x", 2), listed("y", 1)));
+        assertThat(picks(6)).isEqualTo("xyxxyx");
+
+        nodes.overloaded(nodes.pick());
+        nodes.silent(nodes.pick());
+        assertThat(picks(3)).isEqualTo("xxx");
+
+        nodes.refused(nodes.pick());
+        assertThat(picks(3).split("")).containsExactlyInAnyOrder("a", "b", "c");
+    }
+
     @Test
     void aRefusingNodeIsTriedEverySecond() {
         Nodes.Node a = nodes.pick();
@@ -51,7 +71,7 @@ class NodesTest {
     void whenAllHaveFailedEachStillGetsItsTurn() {
         for (int i = 0; i < 6; i++) {
             Nodes.Node node = nodes.pick();
-            assertThat(node.url).hasToString("abc".substring(i % 3, i % 3 + 1));
+            assertThat(node.address.url()).hasToString("abc".substring(i % 3, i % 3 + 1));
             nodes.silent(node);
             nowMs++;
         }

@@ -122,6 +122,51 @@ class StillframeClientTest {
     }
 
     @Test
+    void aServicesRefusalAdvancesTheTokenAndSettlesAnyDoubt() throws IOException {
+        StillframeClient client = client(node(HANG_UP, MockNode.reject(12)).url());
+        assertThat(failedUpdate(client, Options.DEFAULT).code()).isEqualTo(Code.REJECTED);
+        assertThat(client.token()).contains(new Token(12, "t12"));
+    }
+
+    @Test
+    void aGatewaysPathIsKept() throws IOException {
+        MockNode node = node(answer(1, "7"));
+        read(client(node.url() + "/shop/"));
+        read(client(node.url() + "/shop"));
+        assertThat(node.seen).map(MockNode.Seen::path).containsOnly("/shop/v1/read/cell-0/get");
+    }
+
+    @Test
+    void findsTheReadersButNeverGoesRoundAGateway() throws IOException, InterruptedException {
+        MockNode voter = node(answer(1, "1"));
+        MockNode reader = node(answer(1, "2"));
+        voter.nodes = "[{\"url\":\"%s\"},{\"url\":\"%s\",\"reader\":true}]".formatted(voter.url(), reader.url());
+        StillframeClient behindGateway = client(voter.url() + "/shop");
+        StillframeClient pinned =
+                keep(StillframeClient.builder(voter.url()).onlyGivenNodes().build());
+        StillframeClient direct = client(voter.url());
+
+        for (int tries = 0; tries < 1_000 && reader.seen.size() < 20; tries++) {
+            assertThat(List.of(read(behindGateway), read(pinned))).containsOnly(1);
+            read(direct);
+            Thread.sleep(5);
+        }
+        assertThat(List.of(read(direct), read(direct))).containsOnly(2);
+    }
+
+    @Test
+    void aReadThatOneNodeKeepsIsAnsweredByAnotherWithinItsFirstAttempt() throws IOException {
+        MockNode frozen = node(FREEZE);
+        MockNode well = node(answer(1, "7"));
+        StillframeClient client = client(frozen.url(), well.url());
+        assertThat(List.of(read(client), read(client))).containsOnly(7);
+        assertThat(frozen.seen).hasSize(1);
+        assertThat(well.seen)
+                .as("a retry would have been given twice the time")
+                .allMatch(seen -> Integer.parseInt(seen.header("Stillframe-Deadline-Ms")) <= 900);
+    }
+
+    @Test
     void readsGetPastDeadRefusingAndFrozenNodes() throws IOException {
         MockNode refusing = node(refuse("unavailable"));
         MockNode frozen = node(FREEZE);
@@ -172,7 +217,13 @@ class StillframeClientTest {
             FREEZE.run(exchange);
         };
         return Stream.of(
-                HANG_UP, stalledBody, refuse("outcome_unknown"), reply(502, "<h1>Bad gateway</h1>"), reply(200, "{}"));
+                HANG_UP,
+                stalledBody,
+                refuse("outcome_unknown"),
+                reply(502, "<h1>Bad gateway</h1>"),
+                reply(200, "{}"),
+                reply(504, "{\"error\":{\"code\":\"GatewayTimeout\"}}"),
+                reply(503, "{\"error\":{\"code\":\"unavailable\",\"message\":\"no upstream\"}}"));
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.stillframe.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -10,14 +11,21 @@ import dev.stillframe.client.StillframeClient;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.codec.AnyValues;
+import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.Codecs;
+import dev.stillframe.core.codec.UnsupportedTypeException;
 import dev.stillframe.system.Tally.Count;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -84,6 +92,30 @@ class ClientsTest {
         put("0");
 
         assertThat(typescript.run("node dist/test/example.js")).contains("{ a: '1' } at { g0: ");
+    }
+
+    /** An object with numbers for names has no order in JavaScript, and a number has no scale. */
+    @Test
+    void typeScriptReadsAndSendsBackEveryKindOfValue() throws IOException, UnsupportedTypeException {
+        assumeTrue(typescript != null, "needs Node.js 20");
+        Codec node = new Codecs().of(AnyValues.Kinds.class);
+        AnyValues values = new AnyValues(new Random(2));
+        List<String> sent = Stream.generate(() -> new String(node.toJson(values.of(AnyValues.Kinds.class)), UTF_8))
+                .limit(200)
+                .toList();
+        Path file = Files.write(folder.resolve("values.jsonl"), sent);
+
+        typescript.run("node dist/test/echo.js " + file);
+
+        assertThat(Files.readAllLines(file))
+                .zipSatisfy(
+                        sent,
+                        (echoed, original) -> assertThat(node.fromJson(echoed.getBytes(UTF_8)))
+                                .usingRecursiveComparison()
+                                .withComparatorForType(BigDecimal::compareTo, BigDecimal.class)
+                                .withEqualsForType(Double::equals, Double.class)
+                                .withEqualsForType(Float::equals, Float.class)
+                                .isEqualTo(node.fromJson(original.getBytes(UTF_8))));
     }
 
     @Test
@@ -180,8 +212,10 @@ class ClientsTest {
             return null;
         }
         Files.writeString(copy.resolve("test/example.ts"), manualsExample("ts"));
-        try (InputStream script = ClientsTest.class.getResourceAsStream("counting.ts")) {
-            Files.copy(script, copy.resolve("test/counting.ts"));
+        for (String name : List.of("counting.ts", "echo.ts")) {
+            try (InputStream script = ClientsTest.class.getResourceAsStream(name)) {
+                Files.copy(script, copy.resolve("test").resolve(name));
+            }
         }
         shell.run("cp -R \"$CLIENT\"/src \"$CLIENT\"/*.json . && npm ci --prefer-offline --no-audit && npm run build");
         return shell;

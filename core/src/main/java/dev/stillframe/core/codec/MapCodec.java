@@ -117,8 +117,14 @@ final class MapCodec extends Codec {
                 }
             }
         } else {
-            in.expect(JsonToken.START_ARRAY, "an array of entries");
-            for (int i = 0; in.nextItem(); i++) {
+            // A client cannot tell the type of an empty map's keys.
+            boolean empty = in.token() == JsonToken.START_OBJECT;
+            if (!empty) {
+                in.expect(JsonToken.START_ARRAY, "an array of entries");
+            } else if (in.nextMember() != null) {
+                throw new BadValueException("expected an array of entries, found an object");
+            }
+            for (int i = 0; !empty && in.nextItem(); i++) {
                 try {
                     parseEntry(in, Walk.inside(depth), keyList, items);
                 } catch (BadValueException e) {

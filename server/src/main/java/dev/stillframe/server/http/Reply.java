@@ -102,6 +102,7 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
 
     private static byte[] head(int status, String contentType) {
         return ("HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n"
+                        + (status >= 400 ? "stillframe-verdict: true\r\n" : "")
                         + (status == 401 ? "www-authenticate: Bearer\r\n" : "")
                         + ("content-type: " + contentType + "\r\n")
                         + "content-length: ")

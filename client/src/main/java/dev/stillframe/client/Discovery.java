@@ -1,0 +1,53 @@
+package dev.stillframe.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Asks the cluster now and then which nodes it has, and which are readers. No call waits for that. */
+final class Discovery {
+    private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Nodes nodes;
+    private final Function<URI, CompletableFuture<JsonNode>> get;
+    private long askAt = System.nanoTime();
+
+    Discovery(Nodes nodes, Function<URI, CompletableFuture<JsonNode>> get) {
+        this.nodes = nodes;
+        this.get = get;
+    }
+
+    /** Hears that a node is answering. */
+    void reached(Address node) {
+        if (isDue()) {
+            var _ = get.apply(node.resolve("/v1/nodes")).thenAccept(answer -> learn(node.url(), answer));
+        }
+    }
+
+    private synchronized boolean isDue() {
+        boolean due = System.nanoTime() - askAt >= 0;
+        askAt = due ? System.nanoTime() + PERIOD_NANOS : askAt;
+        return due;
+    }
+
+    /** A URL that the cluster does not list is a gateway's, and a client must not go round its gateway. */
+    private void learn(URI asked, JsonNode answer) {
+        List<Nodes.Listed> listed = new ArrayList<>();
+        for (JsonNode node : answer.path("nodes")) {
+            URI url = Address.base(node.path("url").asText());
+            if (StillframeClient.isSafe(url)) {
+                listed.add(new Nodes.Listed(
+                        url,
+                        node.path("reader").asBoolean(),
+                        node.path("weight").asInt(1)));
+            }
+        }
+        if (listed.stream().anyMatch(node -> node.url().equals(asked))) {
+            nodes.learn(listed);
+        }
+    }
+}

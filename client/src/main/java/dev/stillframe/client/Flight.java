@@ -1,0 +1,104 @@
+package dev.stillframe.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** One request that is under way. */
+final class Flight {
+    /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
+    private static final String VERDICT = "Stillframe-Verdict";
+
+    private final CompletableFuture<HttpResponse<String>> response;
+    private final GatedBody body;
+    private final long waitMs;
+    private final long startNanos = System.nanoTime();
+
+    Flight(CompletableFuture<HttpResponse<String>> response, GatedBody body, long waitMs) {
+        this.response = response;
+        this.body = body;
+        this.waitMs = waitMs;
+    }
+
+    long elapsedMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
+    long remainingMs() {
+        return Math.max(0, waitMs - elapsedMs());
+    }
+
+    boolean hasEnded() {
+        return response.isDone();
+    }
+
+    /** Waits until this or another has ended, or for some time. An interrupt ends the wait, and stays set. */
+    void awaitEither(Flight other, long mostMs) {
+        try {
+            CompletableFuture.anyOf(response, other.response).get(mostMs, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException | ExecutionException _) {
+            // The caller asks each how it stands.
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** An interrupt ends the attempt, and stays set. */
+    Attempt await() {
+        try {
+            return interpret(response.get(remainingMs(), TimeUnit.MILLISECONDS));
+        } catch (TimeoutException e) {
+            return new Attempt.Lost(body.close(), true, "no answer in " + waitMs + " ms");
+        } catch (ExecutionException e) {
+            return new Attempt.Lost(body.close(), false, String.valueOf(e.getCause()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return new Attempt.Lost(body.close(), false, "interrupted");
+        } finally {
+            abandon();
+        }
+    }
+
+    void abandon() {
+        response.cancel(true);
+    }
+
+    private static Attempt interpret(HttpResponse<String> response) {
+        try {
+            JsonNode tree = Json.MAPPER.readTree(response.body());
+            JsonNode error = tree.path("error");
+            Token token = tokenOf(tree);
+            if (response.statusCode() == 200 && tree.has("result") && token != null) {
+                return new Attempt.Answered(token, tree, response.body());
+            }
+            if (response.headers().firstValue(VERDICT).isPresent()
+                    && error.path("code").isTextual()) {
+                return new Attempt.Refused(
+                        Code.of(error.path("code").asText()),
+                        error.path("message").asText(),
+                        token);
+            }
+            return foreign(response);
+        } catch (JsonProcessingException | NumberFormatException e) {
+            return foreign(response);
+        }
+    }
+
+    private static @Nullable Token tokenOf(JsonNode tree) {
+        return tree.path("token").isTextual()
+                ? new Token(
+                        Long.parseLong(tree.path("frame").asText()),
+                        tree.path("token").asText())
+                : null;
+    }
+
+    /** Such as a gateway's error, which says nothing of what the node did. */
+    private static Attempt foreign(HttpResponse<String> response) {
+        return new Attempt.Lost(true, false, "status " + response.statusCode() + " in a reply that is not a node's");
+    }
+}
