@@ -40,7 +40,7 @@ public record ClusterConfig(
     }
 
     public List<Member> membersOf(int group) {
-        return members.subList(topology.node(group, 0), topology.node(group + 1, 0));
+        return topology.nodesOf(group).stream().map(this::member).toList();
     }
 
     /** Where a node serves HTTP, with no path. */

@@ -110,7 +110,7 @@ public final class SimulatedCluster {
     }
 
     public List<Machine> group(int group) {
-        return machines().subList(topology.node(group, 0), topology.node(group + 1, 0));
+        return topology.nodesOf(group).stream().map(this::machine).toList();
     }
 
     /** The nodes that pass a test, as a {@link LinkFault} takes them. */
