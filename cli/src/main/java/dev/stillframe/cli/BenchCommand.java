@@ -58,6 +58,9 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "N", description = "The generator's threads. Default: by the rate.")
     int threads;
 
+    @Option(names = "--any-node", description = "Spread calls over all nodes alike, as a plain load balancer would.")
+    boolean anyNode;
+
     @Mixin
     ReportOptions ending = new ReportOptions();
 
@@ -176,7 +179,13 @@ final class BenchCommand implements Callable<Integer> {
         requireWithin("--groups", shape.groups, 1, 1000);
         requireWithin("--replicas", shape.replicas, 1, 99);
         return new LocalRun(
-                        topology, Objects.requireNonNullElse(spread, 1), shape.heapMb, shape.tls, shape.keep, progress)
+                        topology,
+                        Objects.requireNonNullElse(spread, 1),
+                        shape.heapMb,
+                        shape.tls,
+                        shape.keep,
+                        new Footprint(Set.of(), false, anyNode),
+                        progress)
                 .run(job);
     }
 
@@ -204,7 +213,7 @@ final class BenchCommand implements Callable<Integer> {
                         .orElseThrow(() -> new ClusterException("Quillmarket has no service '" + name + "'")))
                 .collect(Collectors.toSet());
         return new ClusterRun(
-                folder, admin, wanted, options.trustGaps, new Footprint(spared, options.logsAfter), progress);
+                folder, admin, wanted, options.trustGaps, new Footprint(spared, options.logsAfter, anyNode), progress);
     }
 
     private static void require(boolean holds, String otherwise) {

@@ -10,6 +10,7 @@ import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeStatus;
+import dev.stillframe.core.cluster.Topology;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -89,6 +90,26 @@ public final class Schedule {
         }
 
         void choose() {
+            Fault.Who who = isReadersTurn() ? Fault.Who.READER : fault.who();
+            if (who.isAmongReaders() || who == Fault.Who.TENTH) {
+                take(new ReaderVictims(config.topology())
+                        .choose(who, number, taken::contains, node -> fault.drawn() && shelter.holds(node)));
+            }
+            if (!who.isAmongReaders()) {
+                chooseInGroups();
+            }
+        }
+
+        /** Readers with no vote are in no group, so they stand in for some of the followers that are drawn at random. */
+        private boolean isReadersTurn() {
+            Topology topology = config.topology();
+            return fault.drawn()
+                    && fault.who() == Fault.Who.FOLLOWER
+                    && number % 2 == 0
+                    && topology.readers().stream().anyMatch(node -> !topology.isVoter(node));
+        }
+
+        private void chooseInGroups() {
             List<Integer> groups = fault.drawn()
                     ? List.of(shelter.groupOf(number))
                     : Service.named(fault.group())
@@ -99,7 +120,10 @@ public final class Schedule {
         }
 
         private void chooseIn(int group) {
-            Victims chosen = fault.who() == Fault.Who.TENTH ? tenthOf(group) : byRole(group);
+            take(fault.who() == Fault.Who.TENTH ? tenthOf(group) : byRole(group));
+        }
+
+        private void take(Victims chosen) {
             taken.addAll(chosen.struck());
             victims.addAll(chosen.struck());
             long now = System.currentTimeMillis();

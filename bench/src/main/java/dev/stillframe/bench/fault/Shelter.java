@@ -12,8 +12,11 @@ record Shelter(Topology topology) {
         return faultNumber % Math.max(1, topology.groups() - 1);
     }
 
-    /** Whether this is its group's sheltered follower, the replica before the preferred leader. */
+    /** Whether this is its group's sheltered follower, the replica before the preferred leader, or the last reader. */
     boolean holds(int node) {
+        if (!topology.isVoter(node)) {
+            return node == topology.readers().getLast();
+        }
         return (topology.replicaOf(node) + 1) % topology.replicas() == topology.groupOf(node) % topology.replicas();
     }
 }

@@ -9,6 +9,7 @@ import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.Replacement;
+import dev.stillframe.core.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,11 +47,11 @@ public record Striker(
             case STOP -> Objects.requireNonNull(processes).stop(node);
             case PAUSE -> Objects.requireNonNull(processes).freeze(node);
             case LAG -> {
-                List<String> others = groupExcept(node, List.of(node));
+                List<String> others = peersOf(node, fault, List.of(node));
                 admin.inject(
                         node, Faults.delay(others.stream().collect(Collectors.toMap(id -> id, _ -> fault.lagMs()))));
             }
-            case PARTITION -> admin.inject(node, Faults.dropping(groupExcept(node, victims)));
+            case PARTITION -> admin.inject(node, Faults.dropping(peersOf(node, fault, victims)));
         }
     }
 
@@ -85,10 +86,14 @@ public record Striker(
         new Replacement(lost.id(), lost.host(), null, false).apply(ClusterFolder.open(cluster));
     }
 
-    private List<String> groupExcept(int node, List<Integer> left) {
-        return config.membersOf(config.topology().groupOf(node)).stream()
-                .filter(member -> !left.contains(member.node()))
-                .map(Member::id)
-                .toList();
+    /** Those whose traffic a fault acts on: a replica's group, or all for a reader. */
+    private List<String> peersOf(int node, Fault fault, List<Integer> left) {
+        Topology topology = config.topology();
+        boolean all = fault.who().isAmongReaders() || !topology.isVoter(node);
+        return (all ? config.members() : config.membersOf(topology.groupOf(node)))
+                .stream()
+                        .filter(member -> !left.contains(member.node()))
+                        .map(Member::id)
+                        .toList();
     }
 }

@@ -7,10 +7,14 @@ import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 
 /** Makes the calls that come before and after the load. Unlike the generator, it retries, at each node in turn. */
 public record Caller(AdminClient admin, List<Member> nodes) {
@@ -24,6 +28,19 @@ public record Caller(AdminClient admin, List<Member> nodes) {
         return call("/v1/read/" + serviceAndMethod, argument, "Stillframe-Consistency", "fresh");
     }
 
+    /** The readers' weights, as the product's clients would learn them. */
+    public Map<URI, Integer> readers() {
+        Map<URI, Integer> weights = new HashMap<>();
+        for (JsonNode node : send("/v1/nodes", request -> request).path("nodes")) {
+            if (node.path("reader").asBoolean()) {
+                weights.put(
+                        URI.create(node.path("url").asText()),
+                        Math.max(1, node.path("weight").asInt()));
+            }
+        }
+        return weights;
+    }
+
     void update(String serviceAndMethod, String argument, String key) {
         JsonNode body = call("/v1/update/" + serviceAndMethod, argument, "Idempotency-Key", key);
         if (body.has("error")) {
@@ -32,6 +49,14 @@ public record Caller(AdminClient admin, List<Member> nodes) {
     }
 
     private JsonNode call(String path, String argument, String... headers) {
+        return send(
+                path,
+                request -> request.header("Stillframe-Deadline-Ms", "5000")
+                        .headers(headers)
+                        .POST(HttpRequest.BodyPublishers.ofString(argument)));
+    }
+
+    private JsonNode send(String path, UnaryOperator<HttpRequest.Builder> filling) {
         String problem = "";
         long start = System.nanoTime();
         for (int tries = 0;
@@ -39,10 +64,7 @@ public record Caller(AdminClient admin, List<Member> nodes) {
                         && !Thread.currentThread().isInterrupted();
                 tries++) {
             int node = nodes.get(tries % nodes.size()).node();
-            var request = admin.request(node, path)
-                    .header("Stillframe-Deadline-Ms", "5000")
-                    .headers(headers)
-                    .POST(HttpRequest.BodyPublishers.ofString(argument));
+            var request = filling.apply(admin.request(node, path));
             try {
                 JsonNode body = JSON.readTree(admin.send(node, request, TIMEOUT).body());
                 if (!new Reply.Failure(body.at("/error/code").asText(), "").isPassing()) {

@@ -61,12 +61,17 @@ final class ConnectionPool {
         }
     }
 
-    /** Gives up on overdue exchanges, probes a shunned node, and restores a pool that has shrunk. */
+    /** Gives up on overdue exchanges, and probes a shunned node. */
     void sweep(long now) {
         busy.stream().filter(connection -> connection.isOverdue(now)).toList().forEach(Connection::close);
         if (standing.takeProbeTurn(now)) {
             send(new Probe(standing), now);
-        } else if (!standing.isShunned() && size() < FIRST_CONNECTIONS) {
+        }
+    }
+
+    /** Restores a pool that has shrunk. */
+    void replenish() {
+        if (!standing.isShunned() && size() < FIRST_CONNECTIONS) {
             open();
         }
     }
@@ -119,7 +124,7 @@ final class ConnectionPool {
     }
 
     private void open() {
-        if (size() < fleet.connectionsPerNode() && opening < MAX_OPENING && !fleet.isClosed()) {
+        if (opening < MAX_OPENING && size() < fleet.connectionsTo(this) && !fleet.isClosed()) {
             Connection connection = new Connection(this, fleet.isSecure());
             busy.add(connection);
             opening++;

@@ -27,9 +27,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Spreads one event loop's requests evenly over the nodes that are in good {@link Standing}. */
+/** Spreads one event loop's requests by weight over the nodes that are in good {@link Standing}. */
 public final class Fleet {
     private static final int MAX_BODY_BYTES = 16 << 20;
 
@@ -42,6 +44,11 @@ public final class Fleet {
     private final EventLoop loop;
     private final @Nullable SslContext tls;
     private final List<ConnectionPool> nodes;
+
+    /** The numbers of the servers that have a share, each as often as its weight. */
+    private final int[] line;
+
+    private final List<ConnectionPool> preferred;
     private final SplittableRandom random = new SplittableRandom();
     private byte[] body = new byte[1 << 16];
     private boolean closed;
@@ -53,6 +60,11 @@ public final class Fleet {
         this.nodes = target.urls().stream()
                 .map(url -> new ConnectionPool(this, url, target.commonHeaders(url), new Standing(norm)))
                 .toList();
+        this.line = IntStream.range(0, nodes.size())
+                .flatMap(server ->
+                        IntStream.generate(() -> server).limit(target.weights().get(server)))
+                .toArray();
+        this.preferred = IntStream.of(line).distinct().mapToObj(nodes::get).toList();
     }
 
     /** Event loops of the kind that {@link Fleet} connects with. */
@@ -68,6 +80,7 @@ public final class Fleet {
         if (!closed) {
             long now = System.nanoTime();
             nodes.forEach(node -> node.sweep(now));
+            preferred.forEach(ConnectionPool::replenish);
             var _ = loop.schedule(this::open, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
@@ -84,12 +97,19 @@ public final class Fleet {
         nodes.forEach(ConnectionPool::close);
     }
 
-    /** Draws again, where walking on to the next node would double the load on a bad node's neighbour. */
     private int pick(long now) {
-        int best = random.nextInt(nodes.size());
+        int server = draw(() -> line[random.nextInt(line.length)], now);
+        boolean allShunned = nodes.get(server).standing().isShunned()
+                && preferred.stream().allMatch(node -> node.standing().isShunned());
+        return allShunned ? draw(() -> random.nextInt(nodes.size()), now) : server;
+    }
+
+    /** Draws again, where walking on to the next node would double the load on a bad node's neighbour. */
+    private int draw(IntSupplier servers, long now) {
+        int best = servers.getAsInt();
         int bestDoubt = doubt(nodes.get(best), now);
         for (int tries = 0; bestDoubt > 0 && tries < (bestDoubt == 1 ? 3 : 32); tries++) {
-            int other = random.nextInt(nodes.size());
+            int other = servers.getAsInt();
             int doubt = doubt(nodes.get(other), now);
             if (doubt < bestDoubt) {
                 best = other;
@@ -105,8 +125,9 @@ public final class Fleet {
                 + (node.hasIdleConnection() ? 0 : 1);
     }
 
-    int connectionsPerNode() {
-        return Math.max(LEAST_CONNECTIONS_PER_NODE, CONNECTIONS / nodes.size());
+    int connectionsTo(ConnectionPool node) {
+        return Math.max(
+                LEAST_CONNECTIONS_PER_NODE, CONNECTIONS / (preferred.contains(node) ? preferred : nodes).size());
     }
 
     boolean isSecure() {

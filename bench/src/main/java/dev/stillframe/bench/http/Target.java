@@ -6,13 +6,36 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** Where requests go, and the trust and the client key that they need, if any. */
+/**
+ * Where requests go, and the trust and the client key that they need, if any.
+ *
+ * @param weights each server's share. One with none is used only while all the others are shunned
+ */
 public record Target(
-        List<URI> urls, @Nullable SslContext tls, @Nullable String key) {
+        List<URI> urls,
+        List<Integer> weights,
+        @Nullable SslContext tls,
+        @Nullable String key) {
+    private Target(List<URI> urls, @Nullable SslContext tls, @Nullable String key) {
+        this(urls, Collections.nCopies(urls.size(), 1), tls, key);
+    }
+
+    /** The same servers, of which only some readers take requests, unless none is among them. */
+    public Target preferring(Map<URI, Integer> readers) {
+        return urls.stream().noneMatch(readers::containsKey)
+                ? this
+                : new Target(
+                        urls,
+                        urls.stream().map(url -> readers.getOrDefault(url, 0)).toList(),
+                        tls,
+                        key);
+    }
 
     public static Target plain(List<URI> urls) {
         for (URI url : urls) {

@@ -77,7 +77,7 @@ public record Aftermath(
     /** {@code strikes} are those of one fault, without the spared. */
     static Aftermath of(Results results, Fault fault, List<Strike> strikes) {
         Setup setup = results.setup();
-        Topology topology = new Topology(setup.groups(), setup.replicas());
+        Topology topology = setup.topology();
         List<String> names = strikes.stream().map(Strike::node).sorted().toList();
         Set<Integer> victims = IntStream.range(0, topology.nodes())
                 .filter(node -> names.contains(topology.nodeName(node)))
@@ -94,7 +94,9 @@ public record Aftermath(
         Requests elsewhere = Requests.NONE;
         Requests atVictims = Requests.NONE;
         Map<Integer, Double> resumedMs = new HashMap<>();
-        victims.forEach(node -> resumedMs.put(topology.groupOf(node), Double.POSITIVE_INFINITY));
+        victims.stream()
+                .filter(topology::isVoter)
+                .forEach(node -> resumedMs.put(topology.groupOf(node), Double.POSITIVE_INFINITY));
         for (int second = first; second <= last; second++) {
             List<Mark> marks = results.timeline().second(second);
             elsewhere = elsewhere.plus(Requests.ofSecond(marks.stream()

@@ -1,7 +1,9 @@
 package dev.stillframe.bench.report;
 
 import dev.stillframe.bench.workload.Workload;
+import dev.stillframe.core.cluster.Topology;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -21,10 +23,18 @@ public record Setup(
         String consistency,
         int groups,
         int replicas,
+        List<String> readers,
+        boolean anyNode,
         int spread,
         boolean tls,
         int generators,
         String start) {
+    /** The names and groups of the nodes. */
+    Topology topology() {
+        return new Topology(groups, replicas).withReadersApart((int)
+                readers.stream().filter(id -> !id.matches("g\\d+-r\\d+")).count());
+    }
+
     /** When the warm-up ended, by the wall clock. */
     long originMs() {
         return Instant.parse(start).toEpochMilli() + workload.warmupS() * 1000L;

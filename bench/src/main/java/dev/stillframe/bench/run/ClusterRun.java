@@ -104,7 +104,7 @@ public record ClusterRun(
         var evidence = new Followed(logs, startHeights, agreement, new Caller(admin, config.members()));
         Checked checked = ClusterCheck.run(load.plan(), load.recording(), evidence);
         return new Results(
-                job.setup(load.plan(), config.topology(), config.tls()),
+                job.setup(load.plan(), config.topology(), footprint.anyNode(), config.tls()),
                 List.of(load.report(checked, Duration.between(began, Instant.now()))),
                 checked,
                 job.workload().faults().isEmpty()
@@ -136,9 +136,10 @@ public record ClusterRun(
     private Target target(List<Integer> nodes) {
         ClusterConfig config = folder.config();
         var urls = nodes.stream().map(config::member).map(config::url).toList();
-        return config.tls()
+        Target all = config.tls()
                 ? Target.secure(urls, folder.authorityCertificate(), folder.clientKey())
                 : Target.plain(urls);
+        return footprint.anyNode() ? all : all.preferring(new Caller(admin, config.members()).readers());
     }
 
     private List<Subject> nodes(Agreement agreement) {

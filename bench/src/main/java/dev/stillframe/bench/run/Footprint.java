@@ -16,23 +16,23 @@ import java.util.stream.IntStream;
  *
  * @param spared services whose first shard's group takes no requests, as behind a balancer that leaves it out
  * @param logsAfter whether the logs are copied after the load, and not during it
+ * @param anyNode whether all nodes take requests alike, and not the readers first
  */
-public record Footprint(Set<Service> spared, boolean logsAfter) {
-    public static final Footprint USUAL = new Footprint(Set.of(), false);
+public record Footprint(Set<Service> spared, boolean logsAfter, boolean anyNode) {
+    public static final Footprint USUAL = new Footprint(Set.of(), false, false);
 
     private static final int MOST_NODES_FOR_ALL = 128;
 
     /** Shares overlap, so that the load of a dead node spreads widely. */
     private static final int GENERATORS_PER_NODE = 4;
 
-    /** On a large cluster each node hears from a few generators only, which keeps connections few and warm. */
+    /** On a large cluster each node but the readers hears from a few generators only, which keeps connections few and warm. */
     List<Integer> nodes(Topology topology, Layout layout, Share generator) {
         Set<Integer> sparedGroups = spared.stream()
                 .map(service -> layout.groupOf(new Shard(service, 0)))
                 .collect(Collectors.toSet());
-        List<Integer> all = IntStream.range(0, topology.nodes())
+        List<Integer> all = topology.nodeNumbers().stream()
                 .filter(node -> !sparedGroups.contains(topology.groupOf(node)))
-                .boxed()
                 .toList();
         if (all.isEmpty()) {
             throw new ClusterException("every group is spared, so no node is left to take requests");
@@ -41,7 +41,8 @@ public record Footprint(Set<Service> spared, boolean logsAfter) {
             return all;
         }
         return IntStream.range(0, all.size())
-                .filter(place -> Math.floorMod(place - generator.index(), generator.of()) < GENERATORS_PER_NODE)
+                .filter(place -> (!anyNode && topology.isReader(all.get(place)))
+                        || Math.floorMod(place - generator.index(), generator.of()) < GENERATORS_PER_NODE)
                 .mapToObj(all::get)
                 .toList();
     }

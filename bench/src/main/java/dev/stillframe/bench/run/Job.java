@@ -44,7 +44,7 @@ public record Job(
         return new Plan(workload, market, rate, consistency, generator, start == null ? now.plus(RUN_UP) : start);
     }
 
-    Setup setup(Plan plan, Topology topology, boolean tls) {
+    Setup setup(Plan plan, Topology topology, boolean anyNode, boolean tls) {
         return new Setup(
                 file,
                 workload,
@@ -55,6 +55,8 @@ public record Job(
                 consistency.name().toLowerCase(Locale.ROOT),
                 topology.groups(),
                 topology.replicas(),
+                topology.readers().stream().map(topology::nodeName).toList(),
+                anyNode,
                 plan.market().layout().spread(),
                 tls,
                 generator.of(),

@@ -22,7 +22,14 @@ import java.util.OptionalInt;
  * @param heapMb each node's, or 0 to go by the workload
  * @param keep whether to leave the folder, with the nodes' logs
  */
-public record LocalRun(Topology topology, int spread, int heapMb, boolean tls, boolean keep, PrintWriter progress) {
+public record LocalRun(
+        Topology topology,
+        int spread,
+        int heapMb,
+        boolean tls,
+        boolean keep,
+        Footprint footprint,
+        PrintWriter progress) {
     private static final int IDLE_HEAP_MB = 256;
 
     /** A product's rows in all services, with the room that the limits keep free beside the state. */
@@ -48,7 +55,7 @@ public record LocalRun(Topology topology, int spread, int heapMb, boolean tls, b
                     "starting %d groups of %d, with %,d MB of heap each, in %s%n",
                     topology.groups(), topology.replicas(), heap, path);
             cluster.startAll();
-            return new ClusterRun(folder, cluster.admin(), OptionalInt.of(spread), false, Footprint.USUAL, progress)
+            return new ClusterRun(folder, cluster.admin(), OptionalInt.of(spread), false, footprint, progress)
                     .run(job, Striker.ofAll(cluster.admin(), folder.config(), cluster))
                     .withProblems(cluster.unplannedExits());
         } catch (RuntimeException e) {

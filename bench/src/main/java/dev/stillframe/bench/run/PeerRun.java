@@ -26,7 +26,7 @@ public record PeerRun(List<URI> urls, List<Long> pids, PrintWriter progress) {
         Instant began = Instant.now();
         Checked checked = PeerCheck.run(plan, load.recording());
         return new Results(
-                job.setup(plan, new Topology(0, 0), false),
+                job.setup(plan, new Topology(0, 0), true, false),
                 List.of(load.report(checked, Duration.between(began, Instant.now()))),
                 checked,
                 Timeline.NONE,

@@ -39,7 +39,7 @@ public final class Agreement {
     }
 
     synchronized void heard(NodeStatus status) {
-        if (!status.isReady()) {
+        if (!status.isReady() || !topology.isVoter(status.member().node())) {
             return;
         }
         int group = topology.groupOf(status.member().node());

@@ -5,6 +5,7 @@ import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeStatus;
+import dev.stillframe.core.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ public final class Subject {
     }
 
     public static Subject node(AdminClient admin, Member member, int group, Agreement agreement) {
-        return new Subject(member.id(), "g" + group, () -> {
+        return new Subject(member.id(), group == Topology.NO_GROUP ? "readers" : Topology.groupName(group), () -> {
             NodeStatus status = admin.status(member.node());
             agreement.heard(status);
             return status.isDown() ? Optional.empty() : Optional.of(reading(status.json()));

@@ -36,7 +36,14 @@ public record Fault(double atS, double forS, Kind kind, Who who, String group, i
         LEADER_MINORITY,
 
         /** The nodes whose number ends in the fault's own, whatever their roles. */
-        TENTH
+        TENTH,
+        /** Any one reader, of whichever group. */
+        READER,
+        READER_THIRD;
+
+        public boolean isAmongReaders() {
+            return this == READER || this == READER_THIRD;
+        }
     }
 
     public boolean drawn() {
@@ -44,6 +51,7 @@ public record Fault(double atS, double forS, Kind kind, Who who, String group, i
     }
 
     public String describe() {
-        return "%s %s of %s at %.0f s".formatted(kind.label(), who.label(), group, atS);
+        return "%s %s%s at %.0f s"
+                .formatted(kind.label(), who.label(), who.isAmongReaders() ? "" : " of " + group, atS);
     }
 }

@@ -170,12 +170,16 @@ public final class WorkloadFile {
         if (kind != Fault.Kind.LAG && fault.has("lag_ms")) {
             throw fault.error("lag_ms goes only with kind = \"lag\"");
         }
+        Fault.Who who = fault.oneOf("who", Fault.Who.values());
+        if (who.isAmongReaders() && fault.has("group")) {
+            throw fault.error("who = \"" + who.label() + "\" takes no group");
+        }
         return new Fault(
                 fault.number("at_s", 0, (double) runSeconds),
                 fault.number("for_s", 0, MAX_SECONDS),
                 kind,
-                fault.oneOf("who", Fault.Who.values()),
-                fault.oneOf("group", FAULT_GROUPS),
+                who,
+                who.isAmongReaders() ? Fault.ALL_GROUPS : fault.oneOf("group", FAULT_GROUPS),
                 kind == Fault.Kind.LAG ? fault.whole("lag_ms", 1, MAX_COUNT) : 0);
     }
 }

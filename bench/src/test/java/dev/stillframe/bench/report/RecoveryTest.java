@@ -61,6 +61,8 @@ class RecoveryTest {
                         "frame",
                         2,
                         2,
+                        List.of(),
+                        false,
                         1,
                         false,
                         1,

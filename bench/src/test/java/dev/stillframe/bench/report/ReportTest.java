@@ -77,6 +77,8 @@ class ReportTest {
                         "frame",
                         1,
                         1,
+                        List.of(),
+                        false,
                         1,
                         false,
                         generators,

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class FootprintTest {
     @Test
     void everyNodeOfALargeClusterHearsFromFourGeneratorsUnlessItIsSpared() {
-        Footprint footprint = new Footprint(Set.of(Service.AUTH), false);
+        Footprint footprint = new Footprint(Set.of(Service.AUTH), false, false);
 
         Map<Integer, Long> generators = IntStream.range(0, 30)
                 .mapToObj(index -> footprint.nodes(new Topology(120, 7), new Layout(120, 10), new Share(index, 30)))
