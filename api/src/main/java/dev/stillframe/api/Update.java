@@ -1,5 +1,7 @@
 package dev.stillframe.api;
 
+import java.time.Instant;
+
 /** The context of an update, whose changes and messages are committed together or not at all. */
 public non-sealed interface Update extends Context {
     <K, V> void put(Table<K, V> table, K key, V value);
@@ -14,6 +16,15 @@ public non-sealed interface Update extends Context {
 
     /** Sends a message to one shard, for a handler with no {@link ShardKey}. */
     <A> void sendToShard(int shard, UpdateAction<A> handler, A argument);
+
+    /**
+     * Sends a message when the cluster's clock reaches a time, and returns an id by which to {@link #cancel} it. Its
+     * handler runs exactly once, and sees a {@link #now} that is no earlier.
+     */
+    <A> long sendAt(Instant when, UpdateAction<A> handler, A argument);
+
+    /** Cancels a {@link #sendAt} of this shard. Returns false if that was sent already, cancelled, or never made. */
+    boolean cancel(long timer);
 
     /** A positive number that no other call returns in this cluster. A shard's ids increase. They are no secret. */
     long newId();

@@ -27,6 +27,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             NodeCommand.class,
             DeployCommand.class,
             DropCommand.class,
+            MessagesCommand.class,
             CallCommand.class,
             StatusCommand.class,
             LogCommand.class,

@@ -93,6 +93,9 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
         if (replicas.stream().noneMatch(NodeStatus::isLeader)) {
             return "STUCK: no leader; " + counts;
         }
+        if (replicas.stream().anyMatch(NodeStatus::hasTroubledMessages)) {
+            return "degraded: messages wait or have failed; " + counts;
+        }
         return (ready == replicas.size() ? "healthy: " : "degraded: ") + counts;
     }
 

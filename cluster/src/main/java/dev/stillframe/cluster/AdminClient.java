@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.stillframe.core.cluster.Topology;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -128,6 +129,16 @@ public final class AdminClient implements AutoCloseable {
     public void drop(String name) {
         int node = anyReady(config.members()).node();
         succeed(node, request(node, "/v1/admin/drop").POST(BodyPublishers.ofString(name)), DEPLOY_TIMEOUT);
+    }
+
+    /** Has a node pass a command to a group's leader, and returns the reply. */
+    JsonNode tellLeader(int node, int group, String path, String body) {
+        try {
+            return JSON.readTree(succeed(
+                    node, request(node, path + "?group=" + group).POST(BodyPublishers.ofString(body)), TIMEOUT));
+        } catch (IOException e) {
+            throw ClusterException.of("cannot read the reply of " + Topology.groupName(group), e);
+        }
     }
 
     public void forceElection(int node) {

@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A node's answer to {@code GET /v1/admin/status}. One that gave none has the role {@code down}, and a warning. */
 public record NodeStatus(Member member, JsonNode json) {
@@ -28,6 +29,12 @@ public record NodeStatus(Member member, JsonNode json) {
 
     public boolean isReady() {
         return json.path("ready").asBoolean();
+    }
+
+    /** Whether it leads a group that keeps failed messages, or whose messages have waited for too long. */
+    public boolean hasTroubledMessages() {
+        return Stream.of("failed_messages", "discarded_messages", "stalled_queues", "stalled_inboxes")
+                .anyMatch(gauge -> json.path("gauges").path(gauge).asLong() > 0);
     }
 
     public long term() {

@@ -12,6 +12,7 @@ import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.host.ServiceLog;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.replica.Status;
+import dev.stillframe.core.submit.Command;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -185,6 +186,10 @@ public final class SimulatedCluster {
     /** Begins to drop a removed table or service, without waiting. */
     public void submitDrop(int node, String name, Consumer<Response> done) {
         connect(node, (replica, reply) -> replica.drop(name, reply), done);
+    }
+
+    public void administer(int node, int group, Command command, Consumer<Response> done) {
+        connect(node, (replica, reply) -> replica.administer(group, command, reply), done);
     }
 
     /** Runs until every running node can serve calls by itself. */

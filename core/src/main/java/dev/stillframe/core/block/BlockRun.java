@@ -144,6 +144,13 @@ public final class BlockRun {
                 new Leap(previous.stamp(), runningMicros + grace.micros()).store(draft);
                 oldestLeap = Leap.oldest(draft);
             }
+            case Item.Write write -> {
+                if (write.value() == null) {
+                    draft.delete(write.key());
+                } else {
+                    draft.put(write.key(), write.value());
+                }
+            }
             case Item.Leave leave -> leave.leftovers().store(draft);
             case Item.Purge purge -> {
                 for (Entry row : StateKeys.ofTable(draft, purge.prefix(), purge.rows())) {

@@ -6,6 +6,7 @@ import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Message;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /** One thing that a block does. */
 public sealed interface Item {
@@ -45,8 +46,11 @@ public sealed interface Item {
     /** Deletes the first rows of a dropped table. */
     record Purge(long prefix, int rows) implements Item {}
 
+    /** Sets one of the platform's own rows, or deletes it. */
+    record Write(byte[] key, byte @Nullable [] value) implements Item {}
+
     static Item read(Decoder in) {
-        return switch (in.below(9)) {
+        return switch (in.below(10)) {
             case 0 -> new Call(in.string(), in.string(), in.bytes(), in.string(), Identity.read(in), Inputs.read(in));
             case 1 -> new Delivery(Message.read(in), Inputs.read(in));
             case 2 -> new Prune(Channel.read(in), in.varint());
@@ -55,6 +59,7 @@ public sealed interface Item {
             case 5 -> new Retire(Release.read(in));
             case 6 -> new Grace(in.varint());
             case 7 -> new Leave(Leftovers.read(in));
+            case 9 -> new Write(in.bytes(), in.optionalBytes());
             default -> new Purge(in.i64(), in.below(Integer.MAX_VALUE));
         };
     }
@@ -78,6 +83,7 @@ public sealed interface Item {
             case Retire retire -> retire.next().write(out.u8(5));
             case Grace grace -> out.u8(6).varint(grace.micros());
             case Leave leave -> leave.leftovers().write(out.u8(7));
+            case Write write -> out.u8(9).bytes(write.key()).optionalBytes(write.value());
             case Purge purge -> out.u8(8).i64(purge.prefix()).varint(purge.rows());
         }
         if (item instanceof Update update) {

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One run of an update: what it read, and the writes and messages that take effect together or not at all. */
-public final class Transaction {
+public final class Transaction implements WritableRows {
     /** A letter, and where it goes. */
     public record Posting(Channel channel, int group, Letter letter) {}
 
@@ -86,7 +86,8 @@ public final class Transaction {
         return bytes + Range.ROW_OVERHEAD_BYTES * rowsTouched;
     }
 
-    byte @Nullable [] get(byte[] key) {
+    @Override
+    public byte @Nullable [] get(byte[] key) {
         rowsTouched++;
         byte[] value = writes.get(key);
         if (value == null) {
@@ -112,7 +113,13 @@ public final class Transaction {
         return rows;
     }
 
-    void put(byte[] key, byte[] value) {
+    @Override
+    public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes, boolean backward) {
+        return scan(new Range(from, to, limit, backward), maxBytes);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
         rowsTouched++;
         writeCount++;
         addedBytes += key.length + HeapBytes.of(value.length);
@@ -120,7 +127,8 @@ public final class Transaction {
         writes.put(key, value);
     }
 
-    void delete(byte[] key) {
+    @Override
+    public void delete(byte[] key) {
         deletes++;
         put(key, DELETED);
     }

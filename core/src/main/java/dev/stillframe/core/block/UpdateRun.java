@@ -26,6 +26,7 @@ import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Letter;
+import dev.stillframe.core.message.Timer;
 import dev.stillframe.core.run.Budget;
 import dev.stillframe.core.run.Callees;
 import dev.stillframe.core.run.Run;
@@ -145,6 +146,25 @@ final class UpdateRun extends Run implements Update {
     }
 
     @Override
+    public <A> long sendAt(Instant when, UpdateAction<A> handler, A argument) {
+        ServiceMethod target = ServiceMethod.of(handler);
+        Shard to = Callees.byKey(shard, target, argument);
+        long id = newId();
+        Letter letter = letterOf(target, argument, null, new byte[0]);
+        new Timer(new Channel(shard.name(), to.name()), id, Timer.microsOf(when), to.group(), letter)
+                .store(transaction);
+        haltIfRefused();
+        return id;
+    }
+
+    @Override
+    public boolean cancel(long timer) {
+        boolean waiting = Timer.cancel(transaction, shard.name(), timer);
+        haltIfRefused();
+        return waiting;
+    }
+
+    @Override
     public long newId() {
         return transaction.nextId() * topology.groups() + shard.group();
     }
@@ -197,10 +217,15 @@ final class UpdateRun extends Run implements Update {
 
     private void post(
             Shard to, ServiceMethod handler, @Nullable Object argument, @Nullable String callback, byte[] context) {
-        Letter letter = new Letter(
-                shard.service().name(), handler.name(), encode(handler.argument(), argument), callback, context, null);
+        Letter letter = letterOf(handler, argument, callback, context);
         transaction.post(new Transaction.Posting(new Channel(shard.name(), to.name()), to.group(), letter));
         haltIfRefused();
+    }
+
+    private Letter letterOf(
+            ServiceMethod handler, @Nullable Object argument, @Nullable String callback, byte[] context) {
+        return new Letter(
+                shard.service().name(), handler.name(), encode(handler.argument(), argument), callback, context, null);
     }
 
     private byte[] encodeResult(@Nullable Object value) {

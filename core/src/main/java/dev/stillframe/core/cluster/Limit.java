@@ -28,6 +28,7 @@ public enum Limit {
     WRITE_HEAP_PERCENT(5, "the share of the heap that one update may write, if that is more than two values"),
     QUEUED_MESSAGES(10_000, "undelivered messages from one service to another"),
     QUEUED_MESSAGE_BYTES(16 << 20, "their size"),
+    FAILED_MESSAGE_HEAP_PERCENT(5, "the share of the heap for failed messages that wait for an operator"),
     BLOCK_INTERVAL_MS(5, "the least time between a group's blocks"),
     POOLED_READ_GROUPS(4, "under load, reads that touch this many groups are gathered on a few nodes"),
     MESH_GROUPS(16, "the most groups whose nodes all talk directly; more are laid out in a grid"),

@@ -5,6 +5,7 @@ import dev.stillframe.core.state.Rows;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.Sha256;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -31,7 +32,12 @@ public final class StateKeys {
         RECEIVED,
         PAST_RELEASES,
         LEAPS,
-        LEFTOVERS;
+        LEFTOVERS,
+        FAILED,
+        FAILED_TOTALS,
+        TIMERS,
+        TIMER_IDS,
+        MOVES;
 
         /** The start of a key in this space. */
         public Encoder key() {
@@ -89,6 +95,19 @@ public final class StateKeys {
     /** The first rows whose keys start with a prefix. */
     public static List<Entry> under(Rows rows, byte[] prefix, int limit) {
         return rows.scan(prefix, after(prefix), limit, Long.MAX_VALUE, false);
+    }
+
+    /** The different names with which the keys of a space go on. It costs one search for each. */
+    public static List<String> firstNames(Rows rows, Space space) {
+        byte[] prefix = space.key().toBytes();
+        byte[] end = after(prefix);
+        List<String> names = new ArrayList<>();
+        for (List<Entry> next = rows.scan(prefix, end, 1, 0, false); !next.isEmpty(); ) {
+            byte[] key = next.getFirst().key();
+            names.add(new Decoder(key, prefix.length, key.length - prefix.length).string());
+            next = rows.scan(after(space.key().string(names.getLast()).toBytes()), end, 1, 0, false);
+        }
+        return names;
     }
 
     /** The first rows of the table with a prefix, and about a mebibyte of them at most. The log relies on that bound. */

@@ -23,6 +23,7 @@ public enum Tag {
     VIA,
     DELIVER,
     DELIVERED,
+    STALLED,
     ATTEST,
     ATTESTED,
     POLL,

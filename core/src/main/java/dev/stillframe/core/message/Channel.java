@@ -107,6 +107,11 @@ public record Channel(String from, String to) {
         return new Channel(to, from);
     }
 
+    @Override
+    public String toString() {
+        return from + ":" + to;
+    }
+
     private void store(WritableRows state, Backlog backlog) {
         Encoder row = new Encoder()
                 .varint(backlog.group())

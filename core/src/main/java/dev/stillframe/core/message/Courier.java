@@ -1,15 +1,20 @@
 package dev.stillframe.core.message;
 
 import dev.stillframe.core.catalog.Leftovers;
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.state.Entry;
 import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.wire.Decoder;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's sending of its group's messages, for one term. It sends each again until the receiver has it, and keeps
@@ -19,6 +24,7 @@ public final class Courier {
     private static final int WINDOW_MESSAGES = 1024;
     private static final int SEND_BYTES = 1 << 20;
     private static final long RESEND_MICROS = 200_000;
+    private static final long SILENT_MICROS = 1_500_000;
 
     /** A channel with messages that may not have arrived. */
     private static final class Progress {
@@ -29,6 +35,16 @@ public final class Courier {
         long leaderTerm;
         long resendAt;
         long checkedHeight;
+
+        /** Why the receiver cannot handle the next message, if it has said. Only that one is then sent again. */
+        @Nullable
+        String cause;
+
+        long heardAt;
+
+        Progress(long now) {
+            heardAt = now;
+        }
     }
 
     private final Node node;
@@ -51,7 +67,7 @@ public final class Courier {
 
     /** Hears that a block, not yet certified, has a channel's messages up to a number. */
     public void posted(Channel channel, long sequence) {
-        busy.computeIfAbsent(channel, unused -> new Progress()).posted = sequence;
+        busy.computeIfAbsent(channel, _ -> new Progress(node.now())).posted = sequence;
     }
 
     public void receive(Delivered delivered) {
@@ -62,7 +78,21 @@ public final class Courier {
         progress.delivered = Math.min(delivered.sequence(), progress.posted);
         progress.resendAt = node.now() + RESEND_MICROS;
         progress.checkedHeight = 0;
+        progress.cause = null;
+        progress.heardAt = node.now();
         prunable.put(delivered.channel(), new Delivered(delivered.channel(), progress.delivered, delivered.stamp()));
+    }
+
+    public void receive(Stalled stalled) {
+        Progress progress = busy.get(stalled.channel());
+        if (progress == null || stalled.sequence() <= progress.delivered) {
+            return;
+        }
+        progress.cause = stalled.cause();
+        progress.heardAt = node.now();
+        if (stalled.wantedAfter() > 0) {
+            send(stalled.channel(), progress.group, stalled.wantedAfter(), stalled.wantedAfter() + WINDOW_MESSAGES);
+        }
     }
 
     /**
@@ -89,6 +119,41 @@ public final class Courier {
         return busy.size();
     }
 
+    /** The channels whose certified messages are not known to have been handled. */
+    public List<WaitingQueue> queues() {
+        Rows state = committed();
+        List<WaitingQueue> queues = new ArrayList<>();
+        busy.forEach((channel, progress) -> {
+            Channel.Backlog backlog = channel.backlog(state);
+            for (Entry row : channel.outgoing(state, progress.delivered, backlog.sent(), 0)) {
+                Message first = Message.read(new Decoder(row.value()));
+                queues.add(new WaitingQueue(
+                        channel,
+                        backlog.sent() - first.sequence() + 1,
+                        first.letter().method(),
+                        ledger.certified().stamp() - first.stamp(),
+                        causeOf(channel, progress)));
+            }
+        });
+        return queues;
+    }
+
+    private Rows committed() {
+        return ledger.certified().state();
+    }
+
+    private String causeOf(Channel channel, Progress progress) {
+        Leftovers.Service removed = Leftovers.of(committed()).serviceOf(channel.to());
+        if (removed != null && !removed.dropped()) {
+            return "it keeps messages to the removed service " + removed.name()
+                    + ", until a version has it again or `stillframe drop " + removed.name() + "`";
+        }
+        if (node.now() - progress.heardAt > SILENT_MICROS) {
+            return Topology.groupName(progress.group) + " does not answer";
+        }
+        return Objects.requireNonNullElse(progress.cause, "its receiver is working through them");
+    }
+
     private void advance(Channel channel, Progress progress) {
         boolean unanswered = progress.sent > progress.delivered;
         if (unanswered
@@ -99,29 +164,36 @@ public final class Courier {
                 || progress.checkedHeight == ledger.certified().height()) {
             return;
         }
-        Rows state = ledger.certified().state();
+        Rows state = committed();
         Channel.Backlog backlog = channel.backlog(state);
         progress.checkedHeight = ledger.certified().height();
         progress.group = backlog.group();
         progress.delivered = Math.max(progress.delivered, backlog.pruned());
         progress.sent = Math.max(progress.sent, progress.delivered);
-        Leftovers.Service removed = Leftovers.of(state).serviceOf(channel.to());
-        if (removed != null && !removed.dropped()) {
-            return;
-        }
-        List<Entry> rows = channel.outgoing(
-                state, progress.sent, Math.min(backlog.sent(), progress.delivered + WINDOW_MESSAGES), SEND_BYTES);
-        if (rows.isEmpty()) {
-            return;
-        }
-        if (progress.sent == progress.delivered) {
+        long upTo = progress.delivered + (progress.cause == null ? WINDOW_MESSAGES : 1);
+        int count = send(channel, progress.group, progress.sent, upTo);
+        if (count > 0 && progress.sent == progress.delivered) {
             progress.resendAt = node.now() + RESEND_MICROS;
             progress.leaderTerm = leaders.term(progress.group);
             node.timers().wakeAt(progress.resendAt);
         }
-        progress.sent += rows.size();
-        node.send(
-                leaders.node(progress.group),
-                new Deliver(rows.stream().map(Entry::value).toList(), removed != null));
+        progress.sent += count;
+    }
+
+    /** Sends a batch of the certified messages after one number and up to another, and returns how many. */
+    private int send(Channel channel, int group, long after, long upTo) {
+        Rows state = committed();
+        Leftovers.Service removed = Leftovers.of(state).serviceOf(channel.to());
+        if (removed != null && !removed.dropped()) {
+            return 0;
+        }
+        long sent = channel.backlog(state).sent();
+        List<Entry> rows = channel.outgoing(state, after, Math.min(sent, upTo), SEND_BYTES);
+        if (!rows.isEmpty()) {
+            node.send(
+                    leaders.node(group),
+                    new Deliver(rows.stream().map(Entry::value).toList(), sent, removed != null));
+        }
+        return rows.size();
     }
 }

@@ -9,11 +9,12 @@ import java.util.List;
 /**
  * Certified messages of one channel, for the receiver's leader. Each is an encoded {@link Message}.
  *
+ * @param sent the number of the channel's last message
  * @param dropped whether their service has been dropped since they were sent
  */
-public record Deliver(List<byte[]> messages, boolean dropped) implements LinkMessage {
+public record Deliver(List<byte[]> messages, long sent, boolean dropped) implements LinkMessage {
     public static Deliver read(Decoder in) {
-        return new Deliver(in.list(Decoder::bytes), in.bool());
+        return new Deliver(in.list(Decoder::bytes), in.varint(), in.bool());
     }
 
     @Override
@@ -23,6 +24,6 @@ public record Deliver(List<byte[]> messages, boolean dropped) implements LinkMes
 
     @Override
     public void write(Encoder out) {
-        out.list(messages, (message, to) -> to.bytes(message)).bool(dropped);
+        out.list(messages, (message, to) -> to.bytes(message)).varint(sent).bool(dropped);
     }
 }

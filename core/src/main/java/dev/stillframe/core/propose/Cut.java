@@ -14,6 +14,8 @@ import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.state.Entry;
+import dev.stillframe.core.state.WritableRows;
 import dev.stillframe.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -112,6 +114,31 @@ final class Cut {
         Effect effect = run.commit(item, execution);
         effect.sent().forEach(sent -> leading.courier().posted(sent.channel(), sent.sequence()));
         return effect;
+    }
+
+    /** The state so far, for changing the platform's own rows. */
+    WritableRows writes() {
+        return new WritableRows() {
+            @Override
+            public byte @Nullable [] get(byte[] key) {
+                return run.state().get(key);
+            }
+
+            @Override
+            public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes, boolean backward) {
+                return run.state().scan(from, to, limit, maxBytes, backward);
+            }
+
+            @Override
+            public void put(byte[] key, byte[] value) {
+                add(new Item.Write(key, value));
+            }
+
+            @Override
+            public void delete(byte[] key) {
+                add(new Item.Write(key, null));
+            }
+        };
     }
 
     void claim(Claim claim) {

@@ -9,9 +9,15 @@ import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.message.Channel;
-import dev.stillframe.core.message.Letter;
+import dev.stillframe.core.message.Deliver;
+import dev.stillframe.core.message.FailedMessage;
+import dev.stillframe.core.message.FailedMessages;
 import dev.stillframe.core.message.Message;
+import dev.stillframe.core.message.Stalled;
+import dev.stillframe.core.message.WaitingQueue;
+import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.node.Node;
 import java.util.List;
 import java.util.TreeMap;
@@ -30,9 +36,19 @@ final class InboxJob implements Job {
     private final Node node;
     private final Channel channel;
     private final TreeMap<Long, Message> queued = new TreeMap<>();
-    private @Nullable Trial trial;
-    private @Nullable String missing;
+    private long lastSent;
     private long droppedUpTo;
+
+    /** Messages before this one stand in the way of making room, so they use the reserve, or else fail. */
+    private long makesRoom;
+
+    /** Messages up to this one fail rather than wait, at an operator's word. */
+    private long skippedUpTo;
+
+    // These are about the next message.
+    private @Nullable Trial trial;
+    private @Nullable String cause;
+    private @Nullable ShrinkSearch search;
     private long retryAt;
     private long stuckSince;
 
@@ -42,22 +58,50 @@ final class InboxJob implements Job {
         this.channel = channel;
     }
 
+    static Trial trialOf(Leading leading, Message message) {
+        Node node = leading.node();
+        return new Trial(leading, message.stamp(), node.now() + node.limits().micros(Limit.MAX_DEADLINE_MS));
+    }
+
+    static Task.Maker taskOf(Leading leading, Message message) {
+        return catalog -> Task.of(message, catalog, leading.node().limits());
+    }
+
     Channel channel() {
         return channel;
     }
 
-    /** Says so if its next message waits for a deployment to finish. */
-    Stream<String> warnings() {
-        return Stream.ofNullable(missing)
-                .map(reason -> "messages from " + channel.from() + " wait, since " + reason + ": deploy again");
-    }
-
-    void add(Message message, boolean dropped) {
-        droppedUpTo = Math.max(droppedUpTo, dropped ? message.sequence() : 0);
+    void add(Message message, Deliver batch) {
+        lastSent = Math.max(lastSent, batch.sent());
+        droppedUpTo = Math.max(droppedUpTo, batch.dropped() ? message.sequence() : 0);
         queued.put(message.sequence(), message);
         if (queued.size() > MOST_QUEUED) {
             queued.pollLastEntry();
         }
+    }
+
+    /** Why the next message waits, if it has been refused. */
+    @Nullable
+    Stalled stalled() {
+        return cause == null
+                ? null
+                : new Stalled(channel, queued.firstKey(), cause, search == null ? 0 : search.searchedUpTo());
+    }
+
+    /** Says so if the next message has been refused for long. */
+    Stream<String> warnings() {
+        return Stream.ofNullable(cause)
+                .filter(_ -> node.now() - stuckSince >= WaitingQueue.STALLED_MICROS)
+                .map(reason -> "messages from " + channel.from() + " wait, since " + reason);
+    }
+
+    /** Lets every message sent so far fail if it cannot run, and returns how many those are. */
+    long skip() {
+        if (cause == null) {
+            return 0;
+        }
+        skippedUpTo = lastSent;
+        return lastSent - queued.firstKey() + 1;
     }
 
     @Override
@@ -73,37 +117,54 @@ final class InboxJob implements Job {
     /** It is over when the next message has not arrived. The sender repeats whatever came after a gap. */
     @Override
     public boolean attempt(Cut cut) {
-        for (long next = channel.received(cut.run().state()) + 1; queued.containsKey(next); next++) {
+        long next = channel.received(cut.run().state()) + 1;
+        queued.headMap(next).clear();
+        for (; queued.containsKey(next); next++) {
             Message message = queued.get(next);
+            if (search != null) {
+                makesRoom = Math.max(makesRoom, search.advance(cut, queued));
+                search = makesRoom > next ? null : search;
+            }
             if (cut.isFull() || node.now() < retryAt || !handle(cut, message)) {
                 return false;
             }
             queued.remove(next);
             trial = null;
-            missing = null;
+            cause = null;
+            search = null;
             stuckSince = 0;
+            node.counters().increment(Counter.MESSAGES_HANDLED);
             leading.acknowledgements().handled(message, cut.stamp());
         }
-        return true;
+        return next > Math.max(makesRoom, skippedUpTo);
     }
 
     private boolean handle(Cut cut, Message message) {
         if (trial == null) {
-            trial = new Trial(
-                    leading, message.stamp(), node.now() + node.limits().micros(Limit.MAX_DEADLINE_MS));
+            trial = trialOf(leading, message);
         }
         try {
-            Trial.Ready ready = trial.attempt(cut, catalog -> Task.of(message, catalog, node.limits()));
-            if (ready == null) {
-                return false;
-            }
-            boolean stuck = stuckSince != 0 && node.now() - stuckSince >= STUCK_MICROS;
-            Room.check(leading, cut, ready, stuck ? Room.Sender.STUCK_HANDLER : Room.Sender.HANDLER);
-            add(cut, new Item.Delivery(message, ready.inputs()), ready.execution());
-            return true;
+            Trial.Ready ready = trial.attempt(cut, taskOf(leading, message));
+            return ready != null && admit(cut, message, ready);
         } catch (Refusal e) {
             return refused(cut, message, e.failure());
         }
+    }
+
+    private boolean admit(Cut cut, Message message, Trial.Ready ready) throws Refusal {
+        boolean inTheWay = message.sequence() < makesRoom;
+        try {
+            Room.checkMemory(leading, cut, ready, inTheWay);
+        } catch (Refusal e) {
+            if (inTheWay) {
+                return fail(cut, message, e.failure());
+            }
+            search = search != null ? search : new ShrinkSearch(leading);
+            throw e;
+        }
+        boolean stuck = stuckSince != 0 && node.now() - stuckSince >= STUCK_MICROS;
+        Room.checkQueues(leading, cut, ready, stuck ? Room.Sender.STUCK_HANDLER : Room.Sender.HANDLER);
+        return commit(cut, new Item.Delivery(message, ready.inputs()), ready.execution());
     }
 
     /**
@@ -111,32 +172,63 @@ final class InboxJob implements Job {
      * outcome, so that it blocks none behind it.
      */
     private boolean refused(Cut cut, Message message, Failure failure) {
-        trial = null;
-        stuckSince = stuckSince == 0 ? node.now() : stuckSince;
         boolean undeployed = failure.code() == Code.NOT_FOUND;
-        Leftovers.Service removed = undeployed ? Leftovers.of(cut.run().state()).serviceOf(channel.to()) : null;
-        missing = undeployed && removed == null ? failure.message() : null;
-        if (failure.code().isPassing() || (undeployed && !isDropped(message, removed))) {
-            retryAt = node.now() + RETRY_MICROS;
-            return false;
+        if (undeployed && isDropped(cut, message)) {
+            // The operator has said what becomes of these, so none is kept.
+            cut.add(failed(cut, message, failure), null);
+            return true;
         }
-        add(cut, new Item.Delivery(message, new Inputs(cut.stamp(), null, List.of(), failure)), null);
-        return true;
+        if ((failure.code().isPassing() || undeployed) && message.sequence() > skippedUpTo) {
+            return waitBecause(failure.message() + (undeployed ? ": deploy again" : ""));
+        }
+        return fail(cut, message, failure);
     }
 
     /**
      * The sender's group judges a request, since this one may never have run the service, or be about to run it again. A
      * reply may come from a group that never knew the service, but is always to a request from before it was removed.
      */
-    private boolean isDropped(Message message, Leftovers.@Nullable Service removed) {
+    private boolean isDropped(Cut cut, Message message) {
+        Leftovers.Service removed = Leftovers.of(cut.run().state()).serviceOf(channel.to());
         return message.sequence() <= droppedUpTo
                 || (message.letter().reply() != null && removed != null && removed.dropped());
     }
 
-    private void add(Cut cut, Item.Delivery delivery, @Nullable Execution execution) {
-        Letter letter = delivery.message().letter();
-        if (cut.add(delivery, execution).result() instanceof Failure failure && letter.callback() == null) {
-            node.host().serviceLog().unheard(channel.to() + "." + letter.method(), failure);
+    private boolean fail(Cut cut, Message message, Failure failure) {
+        return commit(cut, failed(cut, message, failure), null);
+    }
+
+    private static Item.Delivery failed(Cut cut, Message message, Failure failure) {
+        return new Item.Delivery(message, new Inputs(cut.stamp(), null, List.of(), failure));
+    }
+
+    /** A failure goes to the callback, or else is kept. If neither can be, the message stays where it is. */
+    private boolean commit(Cut cut, Item.Delivery delivery, @Nullable Execution execution) {
+        Message message = delivery.message();
+        Failure failure =
+                message.letter().callback() == null ? delivery.inputs().failure() : null;
+        if (failure != null) {
+            long roomBytes = node.settings().heapShareBytes(Limit.FAILED_MESSAGE_HEAP_PERCENT);
+            if (!FailedMessages.keep(cut.writes(), new FailedMessage(message, failure, cut.stamp()), roomBytes)) {
+                return waitBecause("it fails, and " + Topology.groupName(node.group())
+                        + " has no room for more failed messages ("
+                        + node.limits().describe(Limit.FAILED_MESSAGE_HEAP_PERCENT) + "), so retry or drop those: "
+                        + failure.message().lines().findFirst().orElse(""));
+            }
+            node.counters().increment(Counter.MESSAGES_FAILED);
+            node.host()
+                    .serviceLog()
+                    .unheard(channel.to() + "." + message.letter().method(), failure);
         }
+        cut.add(delivery, execution);
+        return true;
+    }
+
+    private boolean waitBecause(String reason) {
+        trial = null;
+        cause = reason;
+        stuckSince = stuckSince == 0 ? node.now() : stuckSince;
+        retryAt = node.now() + RETRY_MICROS;
+        return false;
     }
 }

@@ -17,19 +17,12 @@ import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.link.Route;
 import dev.stillframe.core.message.Acknowledgements;
-import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Courier;
-import dev.stillframe.core.message.Deliver;
-import dev.stillframe.core.message.Delivered;
-import dev.stillframe.core.message.Message;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.submit.Command;
 import dev.stillframe.core.submit.Forward;
-import dev.stillframe.core.wire.Decoder;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -54,7 +47,7 @@ public final class Proposer {
     private final Leading leading;
     private final Hold hold;
     private final Consumer<BlockRun.Finished> proposed;
-    private final Map<Channel, InboxJob> inboxes = new HashMap<>();
+    private final Mail mail;
     private List<Job> jobs = new ArrayList<>();
     private int leftOver;
     private long offeredTick;
@@ -88,6 +81,10 @@ public final class Proposer {
                 new EarlyReads(),
                 new Backlog(node.settings(), node.memory()),
                 new Replies(node, parts.leaders(), raft.term()));
+        this.mail = new Mail(leading, parts.leaders(), job -> {
+            news = true;
+            jobs.add(job);
+        });
     }
 
     public Replies replies() {
@@ -129,6 +126,7 @@ public final class Proposer {
                     case Command.Install install -> new DeployJob(leading, ticket, install.release(), install.jar());
                     case Command.Activate activate -> new DeployJob(leading, ticket, activate.release(), null);
                     case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
+                    case Command.Messages messages -> mail.jobFor(ticket, messages.triage());
                     case Command.Barrier _ ->
                         cut -> {
                             cut.want();
@@ -138,25 +136,8 @@ public final class Proposer {
                 });
     }
 
-    public void receive(Deliver deliver) {
-        for (byte[] encoded : deliver.messages()) {
-            Message message = Message.read(new Decoder(encoded));
-            if (message.sequence() <= message.channel().received(ledger.tip().state())) {
-                leading.acknowledgements().handled(message, ledger.tip().stamp());
-                continue;
-            }
-            news = true;
-            inboxes.computeIfAbsent(message.channel(), channel -> {
-                        InboxJob inbox = new InboxJob(leading, channel);
-                        jobs.add(inbox);
-                        return inbox;
-                    })
-                    .add(message, deliver.dropped());
-        }
-    }
-
-    public void receive(Delivered delivered) {
-        leading.courier().receive(delivered);
+    public Mail mail() {
+        return mail;
     }
 
     public void receive(Seal seal) {
@@ -173,6 +154,7 @@ public final class Proposer {
 
     /** Cuts a block if one is due. */
     public void cut() {
+        mail.turn();
         AppliedBlock tip = ledger.tip();
         long tick = tick();
         boolean sealDue =
@@ -208,13 +190,13 @@ public final class Proposer {
     }
 
     public Stream<String> warnings() {
-        return inboxes.values().stream().flatMap(InboxJob::warnings).sorted();
+        return mail.warnings();
     }
 
     public void gauges(BiConsumer<String, Long> gauge) {
         gauge.accept("jobs", (long) jobs.size());
         gauge.accept("held_replies", (long) leading.replies().heldCount());
-        gauge.accept("busy_channels", (long) leading.courier().busyChannels());
+        mail.gauges(gauge);
     }
 
     /** A block costs some thirty batches, and a sync on every replica, so a busy leader skips ticks. A grid's are longer. */
@@ -268,8 +250,8 @@ public final class Proposer {
                 waiting.add(job);
                 heldBytes += job.heldBytes();
                 oldestFrame = Math.min(oldestFrame, job.frame());
-            } else if (job instanceof InboxJob inbox) {
-                inboxes.remove(inbox.channel());
+            } else {
+                mail.ended(job);
             }
         }
         jobs = waiting;

@@ -9,7 +9,10 @@ import dev.stillframe.core.catalog.Placement;
 import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.message.Channel;
+import dev.stillframe.core.message.FailedMessage;
+import dev.stillframe.core.message.FailedMessages;
 import dev.stillframe.core.message.Letter;
+import dev.stillframe.core.message.Timer;
 import dev.stillframe.core.state.Rows;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -117,14 +120,41 @@ final class Review {
                 }
             }
         }
+        if (removesAHandler()) {
+            for (String shard : Timer.shards(state)) {
+                Timer.all(state, shard)
+                        .forEach(timer -> require(
+                                services.get(timer.channel().to()),
+                                timer.letter().method(),
+                                timer.letter().kind()));
+            }
+            FailedMessages.all(state)
+                    .map(FailedMessage::message)
+                    .forEach(message -> require(
+                            services.get(message.channel().to()),
+                            message.letter().method(),
+                            message.letter().kind()));
+        }
+    }
+
+    /** There may be a million timers, so they are read only if the answer could matter. */
+    private boolean removesAHandler() {
+        return deployed != null
+                && next.program().services().stream()
+                        .anyMatch(service -> deployed.program().services().stream()
+                                .filter(old -> old.name().equals(service.name()))
+                                .flatMap(old -> old.methods().stream())
+                                .anyMatch(old -> old.kind() != ServiceMethod.Kind.READ
+                                        && !has(service, old.name(), old.kind())));
+    }
+
+    private static boolean has(ServiceType service, String method, ServiceMethod.Kind kind) {
+        ServiceMethod found = service.method(method);
+        return found != null && found.kind() == kind;
     }
 
     private void require(@Nullable ServiceType service, @Nullable String method, ServiceMethod.Kind kind) {
-        if (service == null || method == null) {
-            return;
-        }
-        ServiceMethod found = service.method(method);
-        if (found == null || found.kind() != kind) {
+        if (service != null && method != null && !has(service, method, kind)) {
             obstacles.add(service + "." + method + ": was removed, but messages that need it are still waiting");
         }
     }

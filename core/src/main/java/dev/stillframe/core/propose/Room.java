@@ -19,6 +19,9 @@ final class Room {
     /** A full group still keeps replies up to this size, or it could not answer a delete. */
     private static final int SMALL_REPLY_BYTES = 4096;
 
+    /** How far past the limit messages may take the state, if that lets one behind them shrink it. */
+    private static final int RESERVE_PERCENT = 10;
+
     private Room() {}
 
     /** Who wants to add to a queue. */
@@ -31,7 +34,11 @@ final class Room {
     }
 
     static void check(Leading leading, Cut cut, Trial.Ready ready, Sender sender) throws Refusal {
-        checkMemory(leading, cut, ready);
+        checkMemory(leading, cut, ready, false);
+        checkQueues(leading, cut, ready, sender);
+    }
+
+    static void checkQueues(Leading leading, Cut cut, Trial.Ready ready, Sender sender) throws Refusal {
         if (ready.inputs().failure() != null
                 || ready.execution().transaction().postings().isEmpty()) {
             return;
@@ -63,11 +70,16 @@ final class Room {
     }
 
     /** A reply counts, because the state keeps it for a retry or for a callback. */
-    private static void checkMemory(Leading leading, Cut cut, Trial.Ready ready) throws Refusal {
+    static void checkMemory(Leading leading, Cut cut, Trial.Ready ready, boolean withReserve) throws Refusal {
         Settings settings = leading.node().settings();
         long limit = settings.heapShareBytes(Limit.STATE_HEAP_PERCENT);
+        long reserve = withReserve ? limit / 100 * RESERVE_PERCENT : 0;
         long free = Math.max(
-                0, limit - leading.ledger().tip().state().bytes() - cut.run().addedBytes());
+                0,
+                limit
+                        + reserve
+                        - leading.ledger().tip().state().bytes()
+                        - cut.run().addedBytes());
         int replyBytes = Objects.requireNonNull(ready.execution().result()).size();
         long growth = replyBytes > SMALL_REPLY_BYTES ? replyBytes : 0;
         Transaction transaction = ready.execution().transaction();

@@ -20,6 +20,7 @@ import dev.stillframe.core.link.Tag;
 import dev.stillframe.core.link.Via;
 import dev.stillframe.core.message.Deliver;
 import dev.stillframe.core.message.Delivered;
+import dev.stillframe.core.message.Stalled;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.proof.Attest;
 import dev.stillframe.core.proof.Attested;
@@ -107,12 +108,17 @@ final class Dispatcher {
             case HELLO -> replication.clockSearch.receive(from, Hello.read(in));
             case DELIVER -> {
                 if (proposer != null) {
-                    proposer.receive(Deliver.read(in));
+                    proposer.mail().receive(Deliver.read(in));
+                }
+            }
+            case STALLED -> {
+                if (proposer != null) {
+                    proposer.mail().receive(Stalled.read(in));
                 }
             }
             case DELIVERED -> {
                 if (proposer != null) {
-                    proposer.receive(Delivered.read(in));
+                    proposer.mail().receive(Delivered.read(in));
                 }
             }
         }

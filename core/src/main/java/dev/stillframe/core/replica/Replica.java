@@ -2,12 +2,14 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.backup.Pins;
 import dev.stillframe.core.call.Answer;
+import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.cluster.Settings;
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.consensus.Raft;
 import dev.stillframe.core.host.Disk;
 import dev.stillframe.core.host.Host;
@@ -15,6 +17,7 @@ import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.metrics.Counters;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.read.Lane;
+import dev.stillframe.core.submit.Command;
 import dev.stillframe.core.submit.Deployer;
 import dev.stillframe.core.survey.Survey;
 import java.io.IOException;
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One replica. A single thread calls every method, and callbacks run on that thread, perhaps before a call returns. */
 public final class Replica {
     private static final long LONGEST_DRAIN_MICROS = 6_000_000;
+    private static final long ADMIN_MICROS = 8_000_000;
 
     private final Node node;
     private final Protocols protocols;
@@ -44,7 +48,7 @@ public final class Replica {
         this.rounds = new Rounds(node, protocols.chains, protocols.source);
     }
 
-    /** Writes a new group's first state to an empty disk. Any other empty disk belongs to a blank replica. */
+    /** WritableRows a new group's first state to an empty disk. Any other empty disk belongs to a blank replica. */
     public static void format(Disk disk) throws IOException {
         Raft.format(disk);
     }
@@ -111,6 +115,17 @@ public final class Replica {
     public void drop(String name, Consumer<Response> done) {
         node.timers().refresh();
         new Deployer(node, protocols.submissions, protocols.tokens).drop(name, done);
+    }
+
+    /** Passes an operator's command to the leader of a group, and gives its reply. */
+    public void administer(int group, Command command, Consumer<Response> done) {
+        node.timers().refresh();
+        if (group >= node.topology().groups()) {
+            done.accept(new Failure(Code.BAD_REQUEST, "there is no group " + Topology.groupName(group)));
+        } else {
+            protocols.submissions.submit(
+                    group, command, 0, node.now() + ADMIN_MICROS, (response, _) -> done.accept(response));
+        }
     }
 
     /**

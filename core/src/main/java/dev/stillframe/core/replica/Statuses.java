@@ -8,7 +8,6 @@ import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Seals;
 import dev.stillframe.core.ledger.Ledger;
-import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.propose.Proposer;
@@ -147,18 +146,11 @@ final class Statuses {
 
     private static Stream<String> leftovers(Rows state) {
         Leftovers leftovers = Leftovers.of(state);
-        Stream<String> rows = leftovers.tables().stream()
+        return leftovers.tables().stream()
                 .map(table -> table.dropped()
                         ? "the removed table " + table + " is half deleted: `stillframe drop " + table
                                 + "` finishes that"
                         : kept("rows of the removed table", table.toString()));
-        Stream<Channel> channels = leftovers.services().isEmpty() ? Stream.empty() : Channel.all(state).stream();
-        return Stream.concat(
-                rows,
-                channels.filter(channel -> channel.backlog(state).count() > 0)
-                        .flatMap(channel -> Stream.ofNullable(leftovers.serviceOf(channel.to())))
-                        .filter(service -> !service.dropped())
-                        .map(service -> kept("messages to the removed service", service.name())));
     }
 
     private static String kept(String what, String name) {

@@ -2,6 +2,7 @@ package dev.stillframe.core.submit;
 
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.catalog.Release;
+import dev.stillframe.core.message.Triage;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.HeapBytes;
@@ -23,12 +24,16 @@ public sealed interface Command {
     /** Deletes what is left of a removed table or service. */
     record Drop(String name) implements Command {}
 
+    /** An operator's request about waiting and failed messages. */
+    record Messages(Triage triage) implements Command {}
+
     static Command read(Decoder in) {
-        return switch (in.below(5)) {
+        return switch (in.below(6)) {
             case 0 -> new Call(Request.parse(in));
             case 1 -> new Barrier();
             case 2 -> new Install(Release.read(in), in.bytes());
             case 3 -> new Activate(Release.read(in));
+            case 5 -> new Messages(Triage.read(in));
             default -> new Drop(in.string());
         };
     }
@@ -42,6 +47,7 @@ public sealed interface Command {
                 out.bytes(install.jar());
             }
             case Activate activate -> activate.release().write(out.u8(3));
+            case Messages messages -> messages.triage().write(out.u8(5));
             case Drop drop -> out.u8(4).string(drop.name());
         }
     }
@@ -50,7 +56,7 @@ public sealed interface Command {
         return switch (this) {
             case Call call -> (int) HeapBytes.of(call.request().argument().length);
             case Install install -> install.jar().length;
-            case Barrier _, Activate _, Drop _ -> 0;
+            case Barrier _, Activate _, Drop _, Messages _ -> 0;
         };
     }
 }

@@ -9,12 +9,15 @@ import dev.stillframe.cluster.Faults;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.message.Triage;
+import dev.stillframe.core.submit.Command;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The paths under {@code /v1/admin/}. {@link Routes} has checked the key. */
@@ -41,6 +44,10 @@ public final class AdminRoutes {
             case "/v1/admin/log" -> log(head);
             case "/v1/admin/deploy" -> post(head, deploy(head));
             case "/v1/admin/drop" -> post(head, Route.withSmallBody(this::drop));
+            case "/v1/admin/messages/list" -> triage(head, Triage.Verb.LIST);
+            case "/v1/admin/messages/retry" -> triage(head, Triage.Verb.RETRY);
+            case "/v1/admin/messages/drop" -> triage(head, Triage.Verb.DROP);
+            case "/v1/admin/messages/skip" -> triage(head, Triage.Verb.SKIP);
             case "/v1/admin/pin" -> pin(head);
             case "/v1/admin/pinned" -> pinned(head);
             case "/v1/admin/roster" -> post(head, Route.withSmallBody((body, done) -> done.accept(announce(body))));
@@ -69,6 +76,21 @@ public final class AdminRoutes {
     private void drop(byte[] name, Consumer<Reply> done) {
         replica.run(
                 it -> it.drop(new String(name, StandardCharsets.UTF_8), response -> done.accept(Reply.of(response))));
+    }
+
+    private Route triage(HttpRequest head, Triage.Verb verb) {
+        return toLeader(head, name -> new Command.Messages(new Triage(verb, name)));
+    }
+
+    /** Makes a command of the body, for the leader of the group that the query names. */
+    private Route toLeader(HttpRequest head, Function<String, Command> command) {
+        int group = (int) parameter(head, "group", 0, Integer.MAX_VALUE);
+        return post(
+                head,
+                Route.withSmallBody((body, done) -> replica.run(it -> it.administer(
+                        group,
+                        command.apply(new String(body, StandardCharsets.UTF_8)),
+                        response -> done.accept(Reply.of(response))))));
     }
 
     private Route pin(HttpRequest head) {

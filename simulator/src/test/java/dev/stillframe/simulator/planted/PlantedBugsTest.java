@@ -191,8 +191,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A message is sent before it is committed",
                     "message/Courier.java",
-                    "Rows state = ledger.certified().state();",
-                    "Rows state = ledger.tip().state();"));
+                    "return ledger.certified().state();",
+                    "return ledger.tip().state();"));
 
     static Stream<PlantedBug> chosen() {
         return BUGS.stream().filter(bug -> bug.name().matches(System.getProperty("planted")));

@@ -87,7 +87,13 @@ class MixedReleasesTest {
         stage.update(0, "front.poke", "{}").result();
         stage.runFor(90_000);
         assertThat(stage.warnings())
-                .containsExactly("messages from front wait, since back has no update named poked: deploy again");
+                .satisfiesExactly(
+                        sender -> assertThat(sender)
+                                .matches("the queue from front to back holds 1 message, and poked has waited \\d+ s: "
+                                        + "back has no update named poked: deploy again"),
+                        receiver -> assertThat(receiver)
+                                .isEqualTo(
+                                        "messages from front wait, since back has no update named poked: deploy again"));
         assertThat(stage.read(0, "front.note", "'heard'").outcome()).isEqualTo("null");
 
         stage.cluster.deploy(SECOND, 1);

@@ -76,8 +76,10 @@ class RollbackTest {
 
         assertThat(stage.read(6, "orders.balance", "{}").outcome()).isEqualTo("0");
         assertThat(stage.warnings())
+                .anyMatch(
+                        warning -> warning.endsWith(
+                                "it keeps messages to the removed service points, until a version has it again or `stillframe drop points`"))
                 .contains(
-                        "it keeps messages to the removed service points, until a version has it again or `stillframe drop points`",
                         "it keeps rows of the removed table points.total, until a version has it again or `stillframe drop points.total`");
 
         stage.cluster.machines().stream().filter(machine -> !machine.isUp()).forEach(Machine::start);

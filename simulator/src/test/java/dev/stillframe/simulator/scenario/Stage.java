@@ -13,6 +13,7 @@ import dev.stillframe.core.call.Response;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
@@ -213,6 +214,13 @@ final class Stage {
         Reply reply = new Reply();
         cluster.submitDrop(0, name, response -> reply.response = response);
         return reply;
+    }
+
+    /** An operator's command to one group's leader, by way of a node. */
+    Reply administer(int node, int group, Command command) {
+        Reply reply = new Reply();
+        cluster.administer(node, group, command, response -> reply.response = response);
+        return await(reply);
     }
 
     List<String> warnings() {

@@ -1,0 +1,57 @@
+package dev.stillframe.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.message.Triage;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Asks every group about its messages. A group that is down does not keep the others from answering. */
+public final class MessageAdmin {
+    private static final int SIDE_BY_SIDE = 32;
+
+    /** @param problems one for each group that gave no answer */
+    public record Answers(List<JsonNode> answers, List<String> problems) {
+        public long sum(String field) {
+            return answers.stream()
+                    .mapToLong(answer -> answer.path(field).asLong())
+                    .sum();
+        }
+
+        public List<JsonNode> all(String field) {
+            return answers.stream()
+                    .flatMap(answer -> answer.path(field).valueStream())
+                    .toList();
+        }
+
+        public void requireAll() {
+            if (!problems.isEmpty()) {
+                throw new ClusterException("not every group answered:\n" + String.join("\n", problems));
+            }
+        }
+    }
+
+    private MessageAdmin() {}
+
+    public static Answers ask(ClusterFolder folder, Triage triage) {
+        String path = "/v1/admin/messages/" + triage.verb().name().toLowerCase(Locale.ROOT);
+        try (var admin = new AdminClient(folder)) {
+            int node = admin.anyReady(folder.config().members()).node();
+            List<Answers> each = IntStream.range(0, folder.config().topology().groups())
+                    .boxed()
+                    .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Integer group) -> {
+                        try {
+                            return new Answers(List.of(admin.tellLeader(node, group, path, triage.name())), List.of());
+                        } catch (ClusterException e) {
+                            return new Answers(List.of(), List.of(Topology.groupName(group) + ": " + e.getMessage()));
+                        }
+                    }))
+                    .toList();
+            return new Answers(
+                    each.stream().flatMap(one -> one.answers().stream()).toList(),
+                    each.stream().flatMap(one -> one.problems().stream()).toList());
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package dev.stillframe.core.propose;
+
+import dev.stillframe.core.message.Timer;
+import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.state.Rows;
+
+/** Sends the messages whose time has come. Finding that there are none costs a search or two for each shard with timers. */
+final class TimerJob implements Job {
+    private static final int MOST_PER_SHARD = 500;
+
+    private final Leading leading;
+
+    TimerJob(Leading leading) {
+        this.leading = leading;
+    }
+
+    /** When the first timer of a state is due, or {@link Long#MAX_VALUE}. */
+    static long firstDueMicros(Rows state) {
+        long first = Long.MAX_VALUE;
+        for (String shard : Timer.shards(state)) {
+            first = Math.min(
+                    first, Timer.due(state, shard, Long.MAX_VALUE, 1).getFirst().dueMicros());
+        }
+        return first;
+    }
+
+    /** No bound on a queue holds a timer back: it takes no more room as a message, and its receiver may be down. */
+    @Override
+    public boolean attempt(Cut cut) {
+        for (String shard : Timer.shards(cut.run().state())) {
+            for (Timer timer : Timer.due(cut.run().state(), shard, cut.stamp(), MOST_PER_SHARD)) {
+                Timer.cancel(cut.writes(), shard, timer.id());
+                Mail.post(leading, cut, timer.channel(), timer.toGroup(), timer.letter());
+                leading.node().counters().increment(Counter.TIMERS_FIRED);
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,125 @@
+package dev.stillframe.simulator.planted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Bugs in rules that {@code probe} never meets. Each must make one scripted scenario fail. */
+class ScriptedBugsTest {
+    private static final String SCENARIOS = "dev.stillframe.simulator.scenario.";
+
+    private record Case(PlantedBug bug, String scenario, String method) {
+        @Override
+        public String toString() {
+            return bug.name();
+        }
+    }
+
+    private static final List<Case> CASES = List.of(
+            new Case(
+                    new PlantedBug(
+                            "A failed message is not kept",
+                            "message/FailedMessages.java",
+                            "state.put(failed.key(), row);",
+                            ""),
+                    "FailedMessagesTest",
+                    "aFailedMessageOutlivesAPowerCutAndRunsOnceAfterTheFix"),
+            new Case(
+                    new PlantedBug(
+                            "A retried message is still kept",
+                            "message/FailedMessages.java",
+                            "state.delete(failed.key());",
+                            ""),
+                    "FailedMessagesTest",
+                    "aFailedMessageOutlivesAPowerCutAndRunsOnceAfterTheFix"),
+            new Case(
+                    new PlantedBug(
+                            "A failure past the bound is dropped",
+                            "message/FailedMessages.java",
+                            "return rejected;",
+                            "return true;"),
+                    "FailedMessagesTest",
+                    "pastItsBoundAFailureWaitsInItsQueueAndNoneIsLost"),
+            new Case(
+                    new PlantedBug(
+                            "A full group looks no further than its window",
+                            "message/Courier.java",
+                            "if (stalled.wantedAfter() > 0)",
+                            "if (stalled.wantedAfter() < 0)"),
+                    "FailedMessagesTest",
+                    "aDeleteRunsBehindMoreThanTheReserveHoldsAndFurtherBackThanTheWindow"),
+            new Case(
+                    new PlantedBug(
+                            "A full group fails messages that are in nobody's way",
+                            "propose/InboxJob.java",
+                            "if (inTheWay)",
+                            "if (inTheWay || true)"),
+                    "FailedMessagesTest",
+                    "aFullGroupKeepsItsQueueInOrderAndSaysWhyItWaits"),
+            new Case(
+                    new PlantedBug(
+                            "A cancelled timer stays",
+                            "message/Timer.java",
+                            "state.delete(key(shard, new Decoder(due).varint(), id));",
+                            ""),
+                    "DelayedMessagesTest",
+                    "anIdleClusterRingsOnTimeUnlessItWasCancelled"),
+            new Case(
+                    new PlantedBug(
+                            "A timer fires early with another",
+                            "propose/TimerJob.java",
+                            "shard, cut.stamp(), MOST_PER_SHARD",
+                            "shard, cut.stamp() + 100_000, MOST_PER_SHARD"),
+                    "DelayedMessagesTest",
+                    "eachRingsOnceAndWithinASecondWhileLeadersDie"));
+
+    static Stream<Case> chosen() {
+        return CASES.stream().filter(each -> each.bug().name().matches(System.getProperty("planted")));
+    }
+
+    @Test
+    void everyBugStillHasItsPlaceAndItsScenario() {
+        assertThat(CASES).allSatisfy(each -> {
+            assertThat(each.bug().editedSource()).contains(each.bug().wrong());
+            assertThat(Class.forName(
+                                    SCENARIOS + each.scenario(),
+                                    false,
+                                    getClass().getClassLoader())
+                            .getDeclaredMethods())
+                    .anyMatch(method -> method.getName().equals(each.method()));
+        });
+    }
+
+    @EnabledIfSystemProperty(named = "planted", matches = ".+", disabledReason = "it takes a minute")
+    @ParameterizedTest(allowZeroInvocations = true)
+    @MethodSource("chosen")
+    void isCaught(Case planted, @TempDir Path scratch) throws Exception {
+        try (URLClassLoader loader = planted.bug().plantIn(scratch)) {
+            Class<?> scenario = loader.loadClass(SCENARIOS + planted.scenario());
+            Constructor<?> constructor = scenario.getDeclaredConstructor();
+            Method method = scenario.getDeclaredMethod(planted.method());
+            constructor.setAccessible(true);
+            method.setAccessible(true);
+            Object test = constructor.newInstance();
+
+            assertThatThrownBy(() -> method.invoke(test))
+                    .isInstanceOfSatisfying(InvocationTargetException.class, thrown -> {
+                        assertThat(thrown.getCause()).isNotInstanceOf(LinkageError.class);
+                        System.out.println("| " + planted + " | "
+                                + thrown.getCause().toString().lines().limit(2).toList() + " |");
+                    });
+        }
+    }
+}
