@@ -5,14 +5,18 @@ import dev.stillframe.cluster.DataFolder;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
+import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.wire.MalformedException;
-import dev.stillframe.server.http.HttpServer;
+import dev.stillframe.server.http.HttpBudget;
+import dev.stillframe.server.lane.CallStats;
+import dev.stillframe.server.lane.Lanes;
 import dev.stillframe.server.link.FaultyInbox;
 import dev.stillframe.server.link.Inbox;
 import dev.stillframe.server.link.Links;
+import dev.stillframe.server.net.PolledLoop;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
 import dev.stillframe.server.routes.Access;
@@ -20,7 +24,7 @@ import dev.stillframe.server.routes.AdminRoutes;
 import dev.stillframe.server.routes.ReplicaGuard;
 import dev.stillframe.server.routes.Reports;
 import dev.stillframe.server.routes.Routes;
-import io.netty.channel.ManualIoEventLoop;
+import dev.stillframe.server.routes.Shared;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -39,19 +43,23 @@ final class NodeLoop {
     static final long STACK_BYTES = 64 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeLoop.class);
-    private static final long MAX_WAIT_MICROS = 1_000_000;
+    private static final long MAX_WAIT_MICROS = 250_000;
     private static final long SWEEP_NANOS = 1_000_000_000;
 
     private final Transport transport = new Transport();
-    private final ManualIoEventLoop loop = transport.loop();
+    private final PolledLoop loop = transport.loop();
     private final FaultyDisk disk;
     private final FaultyInbox inbox;
     private final Links links;
     private final Replica replica;
-    private final HttpServer http;
+    private final HttpBudget httpBudget;
+    private final Lanes lanes;
+    private final Stalls stalls = new Stalls(this::restart);
     private final Runnable checkKeys;
     private long sweptNanos = System.nanoTime();
-    private boolean drained;
+    private Catalog catalog = Catalog.EMPTY;
+    private boolean stopping;
+    private boolean restarting;
     private long turnNanos;
 
     NodeLoop(NodeFolder folder, boolean allowFaults) throws IOException {
@@ -79,44 +87,69 @@ final class NodeLoop {
                 threads("resolver", 4),
                 inbox);
         // Recover before listening: a peer or client that is refused goes elsewhere at once.
-        replica = Replica.start(settings, new RealHost(links, inbox, disk, loop));
+        var host = new RealHost(links, inbox, disk, loop, stalls);
+        replica = Replica.start(settings, host);
         links.listen(address(self, self.linkPort()));
 
         Executor aside = threads("reports", 1);
         ReplicaGuard guard = use -> Halt.onFailure(() -> use.accept(replica));
         var access = new Access(config);
-        var reports = new Reports(config, self.id(), folder.data(), guard, this::gauges, aside, loop);
+        var reports = new Reports(config, self.id(), folder.data(), guard, this::gauges, this::calls, aside, loop);
         var admin = new AdminRoutes(guard, reports, links::announce, allowFaults ? this::inject : null);
-        http = new HttpServer(
-                transport,
+        var shared = new Shared(config.limits(), access, loop, guard, reports, admin);
+        httpBudget = new HttpBudget(
+                HttpBudget.connectionsWithin(heapBytes, Machine.descriptorsForClients()),
+                replica.memory().httpBytes());
+        int laneCount = Machine.lanes(settings);
+        lanes = new Lanes(
+                laneCount,
                 address(self, self.httpPort()),
-                tls,
-                HttpServer.Capacity.of(heapBytes, replica.memory()::httpBytes),
-                new Routes(config, guard, access, reports, admin));
+                httpBudget,
+                new Lanes.Setup(
+                        tls,
+                        config.limits(),
+                        lane -> new Routes(shared, lane),
+                        wake -> replica.openLane(wake, loop::wake),
+                        wake -> replica.openSlowLane(wake, loop::wake)));
         var keys = new KeyWatcher(folder.clusterFile(), access::replaceKeys);
         checkKeys = () -> aside.execute(keys);
         LOG.info(
-                "{} serves {} (pid {}, heap {} MiB, {}, TLS {})",
+                "{} serves {} (pid {}, heap {} MiB, {} lanes, {}, TLS {})",
                 self.id(),
                 config.url(self),
                 ProcessHandle.current().pid(),
                 heapBytes >> 20,
+                laneCount,
                 transport.name(),
                 tls.name());
     }
 
     /** Returns after a planned stop. */
     void run() {
-        while (true) {
+        while (!lanes.haveStopped()) {
             turnNanos = System.nanoTime();
             long idleMicros = replica.turn();
-            http.flush();
+            boolean watchful = tendLanes() || stopping;
             sweepIfDue();
-            if (drained && http.finishDraining(System.nanoTime())) {
-                return;
-            }
-            awaitEvents(idleMicros);
+            awaitEvents(watchful ? Math.min(idleMicros, Lanes.CHECK_NANOS / 1000) : idleMicros);
         }
+    }
+
+    /** Whether it stopped only to be started again. */
+    boolean wantsRestart() {
+        return restarting;
+    }
+
+    /** Returns whether they need another look soon. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean tendLanes() {
+        httpBudget.resize(replica.memory().httpBytes());
+        boolean watchful = lanes.watch(turnNanos, thread -> stalls.add(thread, turnNanos));
+        if (watchful && replica.catalog() != catalog) {
+            catalog = replica.catalog();
+            lanes.codeChanged();
+        }
+        return watchful;
     }
 
     /**
@@ -142,10 +175,26 @@ final class NodeLoop {
     /** Begins a planned stop. Any thread may call this. */
     void stop() {
         loop.execute(() -> Halt.onFailure(() -> {
-            LOG.info("stopping: handing over, and finishing the calls under way");
-            http.drain(System.nanoTime());
-            replica.drain(() -> drained = true);
+            restarting = false;
+            drain();
         }));
+    }
+
+    private void restart(String reason) {
+        if (!stopping && !restarting) {
+            LOG.error("restarting: {}", reason);
+            restarting = true;
+            loop.execute(() -> Halt.onFailure(this::drain));
+        }
+    }
+
+    private void drain() {
+        if (!stopping) {
+            stopping = true;
+            LOG.info("stopping: handing over, and finishing the calls under way");
+            lanes.drain();
+            replica.drain(lanes::stop);
+        }
     }
 
     /** It rides on a turn, of which even an idle node has several a second. */
@@ -153,7 +202,7 @@ final class NodeLoop {
         if (System.nanoTime() - sweptNanos >= SWEEP_NANOS) {
             sweptNanos = System.nanoTime();
             links.sweep();
-            http.sweep();
+            stalls.check(sweptNanos);
             checkKeys.run();
         }
     }
@@ -164,9 +213,15 @@ final class NodeLoop {
         LOG.warn("injected {}", faults);
     }
 
+    private CallStats.Totals calls() {
+        return lanes.calls();
+    }
+
     private Map<String, Long> gauges() {
         var gauges = new HashMap<>(links.gauges());
-        gauges.putAll(http.gauges());
+        gauges.putAll(lanes.gauges());
+        gauges.put("stuck_threads", stalls.threads());
+        gauges.put("stalls", stalls.total());
         return gauges;
     }
 

@@ -41,6 +41,9 @@ public final class NodeMain {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, thread), "stop"));
             HugePages.start();
             thread.join();
+            if (node.wantsRestart()) {
+                Restart.now(); // On this thread, which no launcher has tied to one core.
+            }
         } catch (CompletionException e) {
             throw ClusterException.of(folder.member().id() + " cannot start", e);
         }

@@ -25,14 +25,28 @@ final class RealHost implements Host {
     private final Worker logWorker;
     private final Worker bulkWorker;
     private final Worker proofWorker;
+    private final ServiceRunner serviceWorker;
 
-    RealHost(Links links, FaultyInbox faults, Disk disk, Executor loop) {
+    RealHost(Links links, FaultyInbox faults, Disk disk, Executor loop, Stalls stalls) {
         this.links = links;
         this.faults = faults;
         this.disk = disk;
         this.logWorker = new ThreadWorker("log", loop);
         this.bulkWorker = new ThreadWorker("bulk", loop);
         this.proofWorker = new ThreadWorker("proof", loop);
+        this.serviceWorker = new ServiceRunner(loop, stalls);
+    }
+
+    public Worker serviceWorker() {
+        return serviceWorker;
+    }
+
+    public long serviceCpuMicros() {
+        return serviceWorker.cpuMicros();
+    }
+
+    public void abandonServiceWorker() {
+        serviceWorker.abandon();
     }
 
     @Override

@@ -6,16 +6,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One thread's reads. Only {@link #running} and {@link #replace} are for other threads. */
+/** One thread's reads. Only {@link #running} and {@link #retire} are for other threads. */
 public final class Lane {
-    /**
-     * Service code that a lane is in.
-     *
-     * @param call the method's name, for a log
-     * @param since on the host's monotonic clock, as is {@code deadlineAt}
-     */
-    public record Running(String call, long since, long deadlineAt) {}
-
     private final BiConsumer<Request, Consumer<Response>> replica;
     private final Mailbox inbox;
     private final Mailbox outbox;
@@ -28,7 +20,7 @@ public final class Lane {
     }
 
     /** Queues a read. {@code done} is called exactly once, in a later {@link #turn}, by the deadline. */
-    public void submit(Request request, Consumer<Response> done) {
+    public void submit(Request request, long waitedMicros, Consumer<Response> done) {
         open++;
         outbox.post(() -> replica.accept(
                 request,
@@ -53,22 +45,15 @@ public final class Lane {
     }
 
     /** What its thread is running now, or null between runs. */
-    public @Nullable Running running() {
+    public @Nullable Request running() {
         return null;
     }
 
-    /**
-     * Gives up on a run that takes too long, and returns a lane for a new thread, or null if the run has ended meanwhile.
-     * The new lane refuses that call in its first turn, and takes over every other. If the old thread ever comes back, its
-     * {@link #turn} returns at once without having called anything, and {@link #isReplaced} tells it to end.
-     */
-    public @Nullable Lane replace(Running stalled, Runnable wakeLane) {
-        return null;
-    }
+    /** Has the replica give it no more work. For the replica's thread. */
+    public void retire() {}
 
-    public boolean isReplaced() {
-        return false;
-    }
+    /** After its last turn. */
+    public void close() {}
 
     /** The replica's side of a turn. */
     public void forward() {

@@ -98,7 +98,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         try {
             long declaredBytes = HttpUtil.getContentLength(head, 0L);
             exchange.follow(server.route(head), declaredBytes);
-            if (!server.mayTake(declaredBytes)) {
+            if (!server.budget().mayTake(declaredBytes)) {
                 exchange.finish(NO_ROOM);
             }
         } catch (Refusal refusal) {
@@ -137,10 +137,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             long before = exchange.heldBytes();
             int bodyBytes = exchange.bodyBytes();
             running++;
-            server.began(bodyBytes);
+            server.budget().began(bodyBytes);
             exchange.run(reply -> {
                 running--;
-                server.ended(bodyBytes);
+                server.budget().ended(bodyBytes);
                 exchange.finish(reply);
                 changed(exchange, before);
             });
@@ -203,7 +203,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         channel.flush();
         if (mayRunNext()) {
-            channel.eventLoop().execute(this::runWaiting); // As an event, so that the replica's turn follows it.
+            channel.eventLoop().execute(this::runWaiting); // As an event, so that the engine's turn follows it.
         }
         regulate();
     }

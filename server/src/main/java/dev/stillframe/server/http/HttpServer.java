@@ -1,13 +1,11 @@
 package dev.stillframe.server.http;
 
-import dev.stillframe.core.wire.HeapBytes;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpRequest;
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,62 +13,55 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 
 /**
- * A node's HTTP connections, and the budget that they share. When it runs out, the connection that holds the most pays,
- * so a stalled or greedy client cannot crowd out the others.
+ * One thread's HTTP connections. When the node's budget runs out, the connection that holds the most pays, so a stalled
+ * or greedy client cannot crowd out the others.
  */
 public final class HttpServer {
     /** Enough for a turn's replies to leave in one system call. The rest wait on the heap. */
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 256 << 10);
 
-    /** What a connection may pin without being counted: a read buffer, a head and a TLS engine. */
-    private static final int CONNECTION_BYTES = 128 << 10;
-
-    private static final int SMALL_BODY_BYTES = 64 << 10;
-
     private static final long QUIET_NANOS = 500_000_000;
     private static final long LONGEST_LINGER_NANOS = 4_000_000_000L;
 
-    /** How much a server takes on. {@code roomBytes} gives what the node can spare at the moment. */
-    public record Capacity(int connections, LongSupplier roomBytes) {
-        public static Capacity of(long heapBytes, LongSupplier roomBytes) {
-            return new Capacity(Math.clamp(heapBytes / CONNECTION_BYTES, 256, 16_384), roomBytes);
-        }
-
-        long bufferedBytes() {
-            return roomBytes.getAsLong();
-        }
-    }
-
+    private final Transport transport;
     private final Tls tls;
-    private final Capacity capacity;
+    private final HttpBudget budget;
+    private final HttpBudget.Share share;
     private final Function<HttpRequest, Route> router;
     private final Set<HttpConnection> connections = new LinkedHashSet<>();
     private final ArrayDeque<HttpConnection> toFlush = new ArrayDeque<>();
-    private final Channel listener;
-    private long heldBytes;
-    private long runningLargeBytes;
-    private long shedCount;
+
+    /** With those that are on their way here. */
+    private final AtomicInteger connectionCount = new AtomicInteger();
+
+    private final AtomicLong shedCount = new AtomicLong();
     private boolean shedding;
     private boolean draining;
     private boolean requested;
     private long drainNanos;
     private long quietSinceNanos;
 
-    /** Starts to listen. {@code router} may throw a {@link Refusal}. */
-    public HttpServer(
-            Transport transport,
-            InetSocketAddress address,
-            Tls tls,
-            Capacity capacity,
-            Function<HttpRequest, Route> router) {
+    /** {@code router} may throw a {@link Refusal}. */
+    public HttpServer(Transport transport, Tls tls, HttpBudget budget, Function<HttpRequest, Route> router) {
+        this.transport = transport;
         this.tls = tls;
-        this.capacity = capacity;
+        this.budget = budget;
         this.router = router;
-        this.listener = transport.listen(address, this::accept);
+        this.share = budget.share(() -> transport.loop().execute(() -> hold(0)));
+    }
+
+    /** Any thread may ask. */
+    public int connectionCount() {
+        return connectionCount.get();
+    }
+
+    public boolean hasUnflushed() {
+        return !toFlush.isEmpty();
     }
 
     /** Sends the replies that have gathered, with one write for each connection. */
@@ -85,12 +76,11 @@ public final class HttpServer {
         List.copyOf(connections).forEach(HttpConnection::sweep);
     }
 
-    /** Refuses new connections, and closes each of the others after its next reply. */
+    /** Closes each connection after its next reply. */
     public void drain(long nowNanos) {
         draining = true;
         drainNanos = nowNanos;
         quietSinceNanos = nowNanos;
-        var _ = listener.close();
     }
 
     /**
@@ -116,15 +106,31 @@ public final class HttpServer {
         return connections.stream().anyMatch(HttpConnection::owesReplies);
     }
 
+    /** Any thread may ask. */
     public Map<String, Long> gauges() {
         return Map.of(
-                "http_connections", (long) connections.size(),
-                "http_buffered_bytes", heldBytes,
-                "http_connections_shed", shedCount);
+                "http_connections", (long) connectionCount(),
+                "http_buffered_bytes", share.heldBytes(),
+                "http_connections_shed", shedCount.get());
     }
 
-    private void accept(Channel channel) {
-        if (connections.size() >= capacity.connections() && !closeQuietest()) {
+    Transport transport() {
+        return transport;
+    }
+
+    HttpBudget budget() {
+        return budget;
+    }
+
+    /** Takes a new connection, if need be in place of an idle one. Any thread may call this. */
+    void adopt(Channel channel, boolean full) {
+        connectionCount.incrementAndGet();
+        var _ = channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+        transport.adopt(channel, _ -> accept(channel, full));
+    }
+
+    private void accept(Channel channel, boolean full) {
+        if (full && !closeQuietest()) {
             var _ = channel.close();
             return;
         }
@@ -137,7 +143,7 @@ public final class HttpServer {
     }
 
     private boolean closeQuietest() {
-        shedCount++;
+        shedCount.incrementAndGet();
         var quietest = connections.stream()
                 .filter(connection -> !connection.owesReplies())
                 .max(Comparator.comparingInt(HttpConnection::quietSeconds));
@@ -148,26 +154,6 @@ public final class HttpServer {
     Route route(HttpRequest head) {
         requested = true;
         return router.apply(head);
-    }
-
-    /**
-     * Whether to read a body of this length. To gather a large one only to refuse it makes garbage faster than a small
-     * heap is collected. Only bodies that have arrived count against it, so a stalled upload keeps out nobody.
-     */
-    boolean mayTake(long declaredBytes) {
-        return declaredBytes <= SMALL_BODY_BYTES || runningLargeBytes < capacity.bufferedBytes() / 4;
-    }
-
-    void began(int bodyBytes) {
-        runningLargeBytes += ifLarge(bodyBytes);
-    }
-
-    void ended(int bodyBytes) {
-        runningLargeBytes -= ifLarge(bodyBytes);
-    }
-
-    private static long ifLarge(int bodyBytes) {
-        return bodyBytes > SMALL_BODY_BYTES ? HeapBytes.of(bodyBytes) : 0;
     }
 
     boolean isDraining() {
@@ -183,13 +169,13 @@ public final class HttpServer {
     }
 
     void hold(long moreBytes) {
-        heldBytes += moreBytes;
-        if (shedding) {
+        share.hold(moreBytes);
+        if (shedding || moreBytes < 0) {
             return;
         }
         shedding = true;
-        while (heldBytes > capacity.bufferedBytes()) {
-            shedCount++;
+        while (share.mustShed()) {
+            shedCount.incrementAndGet();
             Collections.max(connections, Comparator.comparingLong(HttpConnection::heldBytes))
                     .shed();
         }

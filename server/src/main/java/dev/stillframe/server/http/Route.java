@@ -16,7 +16,7 @@ public record Route(int maxBodyBytes, String bodyLimit, Handler handler, int sid
         this(maxBodyBytes, bodyLimit, handler, FEW);
     }
 
-    /** Replies exactly once, on the node's thread, now or later. */
+    /** Replies exactly once, on the thread that called it, now or later. */
     @FunctionalInterface
     public interface Handler {
         void handle(byte[] body, Consumer<Reply> done);

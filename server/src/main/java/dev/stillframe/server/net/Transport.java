@@ -2,16 +2,17 @@ package dev.stillframe.server.net;
 
 import dev.stillframe.cluster.ClusterException;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -22,13 +23,15 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Sockets that are polled by the thread that made this object: epoll on Linux, NIO elsewhere. */
+/** Sockets that are polled by one thread, at first the one that made this object: epoll on Linux, NIO elsewhere. */
 public final class Transport {
     private static final int CONNECT_TIMEOUT_MS = 1_000;
     private static final int BACKLOG = 4_096;
     private static final int ACCEPTS_PER_TURN = 64;
+    private static final int ACCEPT_PAUSE_MS = 100;
     private static final int PAGE_BYTES = 8 << 10;
     private static final int PAGES_PER_CHUNK_LOG2 = 7;
 
@@ -38,14 +41,13 @@ public final class Transport {
     private static final int READS_PER_POLL = 64;
 
     private final boolean epoll = Epoll.isAvailable();
-    private final ManualIoEventLoop loop = new ManualIoEventLoop(
-            Thread.currentThread(), epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    private final PolledLoop loop = new PolledLoop(epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     private final ByteBufAllocator buffers =
             new PooledByteBufAllocator(true, 1, 1, PAGE_BYTES, PAGES_PER_CHUNK_LOG2, 64, 16, true);
     private final RecvByteBufAllocator readBuffers =
             new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_PER_POLL);
 
-    public ManualIoEventLoop loop() {
+    public PolledLoop loop() {
         return loop;
     }
 
@@ -55,29 +57,37 @@ public final class Transport {
 
     /** Returns once the socket listens. {@code setUp} is given each connection before its first byte. */
     public Channel listen(InetSocketAddress address, Consumer<Channel> setUp) {
-        ChannelFuture bound = new ServerBootstrap()
-                .group(loop)
-                .channelFactory(() -> epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel())
-                .option(ChannelOption.SO_BACKLOG, BACKLOG)
-                // Or Netty accepts one connection in a turn, and a busy node's peers and probes queue behind its
-                // clients.
-                .option(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator()
-                                .respectMaybeMoreData(false)
-                                .maxMessagesPerRead(ACCEPTS_PER_TURN))
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .option(ChannelOption.ALLOCATOR, buffers)
-                .childHandler(initializer(setUp))
-                .bind(address);
+        return accept(address, channel -> adopt(channel, setUp));
+    }
+
+    /** As {@link #listen}, but {@code accepted} must close each connection, or have some transport {@link #adopt} it. */
+    public Channel accept(InetSocketAddress address, Consumer<Channel> accepted) {
+        ServerChannel listener = epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+        listener.config().setAllocator(buffers).setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+        listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
+        // Or Netty accepts one connection in a turn, and a busy node's peers and probes queue behind its clients.
+        listener.config()
+                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
+                        .respectMaybeMoreData(false)
+                        .maxMessagesPerRead(ACCEPTS_PER_TURN));
+        listener.pipeline().addLast(new Acceptor(accepted));
+        var _ = loop.register(listener);
+        ChannelFuture bound = listener.bind(address);
         while (!bound.isDone()) {
             loop.runNow();
         }
         if (!bound.isSuccess()) {
+            var _ = listener.close();
             throw ClusterException.of(
                     "cannot listen on " + address.getHostString() + ":" + address.getPort(), bound.cause());
         }
         return bound.channel();
+    }
+
+    /** Takes a connection that was just accepted. Any thread may call this, and {@code setUp} runs on the loop's. */
+    public void adopt(Channel channel, Consumer<Channel> setUp) {
+        channel.pipeline().addLast(initializer(setUp));
+        var _ = loop.register(channel);
     }
 
     /** The address must be resolved already, because a look-up here would block the loop. */
@@ -95,6 +105,26 @@ public final class Transport {
     public void limitSilence(Channel channel, int timeoutMs) {
         if (epoll) {
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeoutMs);
+        }
+    }
+
+    private static final class Acceptor extends ChannelInboundHandlerAdapter {
+        private final Consumer<Channel> accepted;
+
+        Acceptor(Consumer<Channel> accepted) {
+            this.accepted = accepted;
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object connection) {
+            accepted.accept((Channel) connection);
+        }
+
+        /** The machine is out of descriptors or memory, and to try again at once would spin. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            var config = context.channel().config().setAutoRead(false);
+            var _ = context.executor().schedule(() -> config.setAutoRead(true), ACCEPT_PAUSE_MS, TimeUnit.MILLISECONDS);
         }
     }
 

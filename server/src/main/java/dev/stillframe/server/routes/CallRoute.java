@@ -11,14 +11,16 @@ import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
+import dev.stillframe.server.lane.HttpLane;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import java.util.Iterator;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** Turns the head of a read or an update into a {@link Request}. */
 final class CallRoute {
@@ -31,12 +33,18 @@ final class CallRoute {
     private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
 
     private final ReplicaGuard replica;
-    private final FailureLog failures = new FailureLog(LoggerFactory.getLogger("call"), System::nanoTime);
+    private final FailureLog failures;
+    private final HttpLane lane;
+    private final Crossing crossing;
     private final int maxBodyBytes;
     private final String bodyLimit;
 
-    CallRoute(ReplicaGuard replica, Limits limits) {
-        this.replica = replica;
+    CallRoute(Shared shared, HttpLane lane, Crossing crossing) {
+        Limits limits = shared.limits;
+        this.replica = shared.replica;
+        this.failures = shared.failures;
+        this.lane = lane;
+        this.crossing = crossing;
         this.maxBodyBytes = (int) limits.get(Limit.VALUE_BYTES);
         this.bodyLimit = limits.describe(Limit.VALUE_BYTES);
     }
@@ -72,15 +80,30 @@ final class CallRoute {
                     caller.name(),
                     caller.admin(),
                     context == null ? null : context.header());
-            replica.run(it -> {
-                Reply refusal = Access.refusalOf(caller, service, it::catalog);
-                if (refusal != null) {
-                    done.accept(refusal);
-                } else {
-                    it.submit(request, response -> done.accept(reply(request, caller, context, response)));
-                }
-            });
+            if (caller.mayCall(service)) {
+                submit(request, caller, context, done);
+            } else {
+                crossing.<Optional<Reply>>ask(
+                        answer -> replica.run(it ->
+                                answer.accept(Optional.ofNullable(Access.refusalOf(caller, service, it::catalog)))),
+                        refusal -> refusal.ifPresentOrElse(done, () -> submit(request, caller, context, done)));
+            }
         });
+    }
+
+    private void submit(Request request, ClientKey caller, @Nullable TraceContext context, Consumer<Reply> done) {
+        long arrivedNanos = System.nanoTime();
+        Consumer<Response> answered = response -> {
+            if (!(response instanceof Failure failure && failure.code() == Code.OVERLOADED)) {
+                lane.stats().answered(request.update(), System.nanoTime() - arrivedNanos);
+            }
+            done.accept(reply(request, caller, context, response));
+        };
+        if (request.update()) {
+            crossing.ask(answer -> replica.run(it -> it.submit(request, answer)), answered);
+        } else {
+            lane.read(request, arrivedNanos, answered);
+        }
     }
 
     private Reply reply(Request request, ClientKey caller, @Nullable TraceContext context, Response response) {

@@ -10,7 +10,7 @@ import org.slf4j.spi.LoggingEventBuilder;
 
 /** Logs the failed calls that someone will look for: services' bugs, and those that belong to a trace. */
 final class FailureLog {
-    /** Calls fail in floods, and writing a line blocks the node's thread. */
+    /** Calls fail in floods, and writing a line blocks a lane. */
     static final int LINES_PER_SECOND = 10;
 
     private static final int MAX_TEXT_LENGTH = 4_000;
@@ -29,7 +29,13 @@ final class FailureLog {
     void note(Request request, @Nullable TraceContext context, Failure failure) {
         // An application that says no is working, and its reason may quote a user's data.
         boolean wanted = failure.code() == Code.SERVICE_ERROR || (context != null && failure.code() != Code.REJECTED);
-        if (!wanted || !admit()) {
+        if (wanted) {
+            write(request, context, failure);
+        }
+    }
+
+    private synchronized void write(Request request, @Nullable TraceContext context, Failure failure) {
+        if (!admit()) {
             return;
         }
         LoggingEventBuilder line = log.atWarn()

@@ -3,11 +3,15 @@ package dev.stillframe.server.routes;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.server.http.Reply;
+import dev.stillframe.server.lane.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.PrometheusNaming;
@@ -15,6 +19,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.DoubleStream;
 
 /** The body of {@code /metrics}. */
 final class PrometheusText {
@@ -26,6 +31,8 @@ final class PrometheusText {
         var text = new PrometheusText();
         text.add(reading);
         text.add(usage);
+        text.histogram("stillframe_read_seconds", "reads", reading.calls().reads());
+        text.histogram("stillframe_update_seconds", "updates", reading.calls().updates());
         var writer = PrometheusTextFormatWriter.create();
         var bytes = new ByteArrayOutputStream();
         writer.write(bytes, text.metrics.build());
@@ -58,6 +65,21 @@ final class PrometheusText {
         gauge("process_resident_memory_peak_bytes", "the most memory held so far", (double) usage.rssPeakBytes());
         gauge("process_open_fds", "open file descriptors", (double) usage.openDescriptors());
         gauge("jvm_heap_used_bytes", "heap in use, garbage included", (double) usage.heapUsedBytes());
+    }
+
+    private void histogram(String name, String calls, Histogram times) {
+        double[] bounds = DoubleStream.concat(
+                        Histogram.BOUNDS_MICROS.stream().mapToDouble(micros -> micros / 1e6),
+                        DoubleStream.of(Double.POSITIVE_INFINITY))
+                .toArray();
+        metrics.metricSnapshot(HistogramSnapshot.builder()
+                .name(name)
+                .help("time from arrival to reply, of clients' " + calls + " that were not refused as overloaded")
+                .dataPoint(HistogramDataPointSnapshot.builder()
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, times.counts()))
+                        .sum(times.sumMicros() / 1e6)
+                        .build())
+                .build());
     }
 
     private void gauge(String name, String help, double value) {

@@ -4,21 +4,24 @@ import dev.stillframe.core.call.Code;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.replica.Status;
+import dev.stillframe.server.lane.CallStats;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** A node's numbers at one moment. It shares nothing with the replica, so any thread may read it. */
-record Reading(String id, Status status, Map<Counter, Long> counters, Map<Code, Long> failures) {
-    static Reading of(String id, Replica replica, Map<String, Long> hostGauges) {
+record Reading(
+        String id, Status status, Map<Counter, Long> counters, Map<Code, Long> failures, CallStats.Totals calls) {
+    static Reading of(String id, Replica replica, Map<String, Long> hostGauges, CallStats.Totals calls) {
         var counters = new EnumMap<Counter, Long>(Counter.class);
         for (Counter counter : Counter.values()) {
             counters.put(counter, replica.counters().get(counter));
         }
         var failures = new EnumMap<Code, Long>(Code.class);
         for (Code code : Code.values()) {
-            failures.put(code, replica.counters().failures(code));
+            failures.put(
+                    code, replica.counters().failures(code) + calls.refusals().getOrDefault(code, 0L));
         }
         Status live = replica.status();
         var gauges = new TreeMap<>(live.gauges());
@@ -37,6 +40,6 @@ record Reading(String id, Status status, Map<Counter, Long> counters, Map<Code, 
                 new TreeMap<>(live.applications()),
                 gauges,
                 List.copyOf(live.warnings()));
-        return new Reading(id, copy, counters, failures);
+        return new Reading(id, copy, counters, failures, calls);
     }
 }

@@ -5,6 +5,7 @@ import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.survey.Vitals;
 import dev.stillframe.server.http.Reply;
+import dev.stillframe.server.lane.CallStats;
 import dev.stillframe.server.site.Site;
 import java.nio.file.Path;
 import java.util.Map;
@@ -24,6 +25,7 @@ public final class Reports {
     private final Path data;
     private final ReplicaGuard replica;
     private final Supplier<Map<String, Long>> gauges;
+    private final Supplier<CallStats.Totals> calls;
     private final Aside aside;
     private final ScheduledExecutorService loop;
 
@@ -33,6 +35,7 @@ public final class Reports {
             Path data,
             ReplicaGuard replica,
             Supplier<Map<String, Long>> gauges,
+            Supplier<CallStats.Totals> calls,
             Executor worker,
             ScheduledExecutorService loop) {
         this.config = config;
@@ -40,6 +43,7 @@ public final class Reports {
         this.data = data;
         this.replica = replica;
         this.gauges = gauges;
+        this.calls = calls;
         this.aside = new Aside(worker, loop);
         this.loop = loop;
     }
@@ -77,6 +81,6 @@ public final class Reports {
     }
 
     private void read(Consumer<Reading> use) {
-        replica.run(it -> use.accept(Reading.of(id, it, gauges.get())));
+        replica.run(it -> use.accept(Reading.of(id, it, gauges.get(), calls.get())));
     }
 }

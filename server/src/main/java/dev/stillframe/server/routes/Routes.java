@@ -4,15 +4,15 @@ import static dev.stillframe.server.routes.Heads.get;
 import static dev.stillframe.server.routes.Heads.post;
 
 import dev.stillframe.cluster.ClientKey;
-import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
+import dev.stillframe.server.lane.HttpLane;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.function.Function;
 
-/** Every path that a node serves. */
+/** Every path that a node serves, for one lane. All but reads and the health check cross to the replica's thread. */
 public final class Routes implements Function<HttpRequest, Route> {
     private static final String READ = "/v1/read/";
     private static final String UPDATE = "/v1/update/";
@@ -22,17 +22,19 @@ public final class Routes implements Function<HttpRequest, Route> {
     private static final int UPDATES_SIDE_BY_SIDE = 256;
 
     private final ReplicaGuard replica;
+    private final Crossing crossing;
     private final Access access;
     private final CallRoute calls;
     private final Reports reports;
     private final AdminRoutes admin;
 
-    public Routes(ClusterConfig config, ReplicaGuard replica, Access access, Reports reports, AdminRoutes admin) {
-        this.replica = replica;
-        this.access = access;
-        this.calls = new CallRoute(replica, config.limits());
-        this.reports = reports;
-        this.admin = admin;
+    public Routes(Shared shared, HttpLane lane) {
+        this.replica = shared.replica;
+        this.crossing = new Crossing(lane, shared.replicaThread);
+        this.access = shared.access;
+        this.calls = new CallRoute(shared, lane, crossing);
+        this.reports = shared.reports;
+        this.admin = shared.admin;
     }
 
     @Override
@@ -46,6 +48,13 @@ public final class Routes implements Function<HttpRequest, Route> {
             Route call = calls.route(update, target, head.headers(), access.caller(head.headers()));
             return post(head, update ? call.withSideBySide(UPDATES_SIDE_BY_SIDE) : call);
         }
+        if (path.equals("/v1/health")) {
+            return get(head, (_, done) -> done.accept(Reply.OK));
+        }
+        return crossing.onReplica(report(path, head));
+    }
+
+    private Route report(String path, HttpRequest head) {
         if (path.startsWith("/v1/admin/")) {
             access.requireAdmin(head.headers());
             return admin.route(path, head);
@@ -57,7 +66,6 @@ public final class Routes implements Function<HttpRequest, Route> {
             case "/", "/console" -> get(head, (_, done) -> done.accept(Reply.redirect(CONSOLE)));
             case "/v1/survey" -> survey(head);
             case "/v1/openapi.json" -> openApi(head);
-            case "/v1/health" -> get(head, (_, done) -> done.accept(Reply.OK));
             case "/v1/ready" -> get(head, (_, done) -> replica.run(it -> done.accept(readiness(it.isReady()))));
             case "/metrics" -> metrics(head);
             default -> throw notFound(path);

@@ -32,13 +32,13 @@ class HttpServerTest {
     private static final int MAX_BODY_BYTES = 1 << 20;
 
     /** Room for one body of the largest size, and not for two. */
-    private static final HttpServer.Capacity CAPACITY =
-            new HttpServer.Capacity(8, () -> HeapBytes.of(MAX_BODY_BYTES) + (1 << 20));
+    private final HttpBudget budget = new HttpBudget(8, HeapBytes.of(MAX_BODY_BYTES) + (1 << 20));
 
     private final Transport transport = new Transport();
     private final InetSocketAddress address =
             new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.find(1));
-    private final HttpServer server = new HttpServer(transport, address, new Tls.Off(), CAPACITY, this::route);
+    private final HttpServer server = new HttpServer(transport, new Tls.Off(), budget, this::route);
+    private final HttpListener listener = new HttpListener(address, List.of(server), budget);
     private final List<Runnable> held = new ArrayList<>();
     private int echoes;
 
@@ -60,6 +60,7 @@ class HttpServerTest {
 
     @AfterEach
     void close() {
+        listener.close();
         Polling.close(transport);
     }
 
@@ -218,7 +219,7 @@ class HttpServerTest {
 
         until(() -> clients.stream().anyMatch(client -> client.received.indexOf("overloaded") >= 0));
 
-        assertThat(gauge("http_buffered_bytes")).isLessThanOrEqualTo(CAPACITY.bufferedBytes());
+        assertThat(gauge("http_buffered_bytes")).isLessThanOrEqualTo(budget.roomBytes());
     }
 
     @Test
@@ -247,7 +248,7 @@ class HttpServerTest {
         held.getFirst().run();
 
         busy.await("<1>");
-        assertThat(gauge("http_connections")).isEqualTo(CAPACITY.connections());
+        assertThat(gauge("http_connections")).isEqualTo(budget.connections());
     }
 
     @Test

@@ -21,7 +21,6 @@ public final class Polling {
 
     /** Closes every socket. */
     public static void close(Transport transport) {
-        var done = transport.loop().shutdownGracefully(0, 0, TimeUnit.SECONDS);
-        until(transport, done::isDone);
+        transport.loop().shutdown();
     }
 }

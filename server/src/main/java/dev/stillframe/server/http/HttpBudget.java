@@ -1,0 +1,113 @@
+package dev.stillframe.server.http;
+
+import dev.stillframe.core.wire.HeapBytes;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The connections and the memory that all of a node's clients share, whichever lanes they are on. */
+public final class HttpBudget {
+    /** What a connection may pin without being counted: a read buffer, a head and a TLS engine. */
+    private static final int CONNECTION_BYTES = 128 << 10;
+
+    private static final int SMALL_BODY_BYTES = 64 << 10;
+
+    /** A lane tells the others only of changes this large, so that small calls write to no shared memory. */
+    private static final int STEP_BYTES = 64 << 10;
+
+    private final int connections;
+    private final List<Share> shares = new CopyOnWriteArrayList<>();
+    private final AtomicLong toldBytes = new AtomicLong();
+    private final AtomicLong runningLargeBytes = new AtomicLong();
+    private volatile long roomBytes;
+
+    public HttpBudget(int connections, long roomBytes) {
+        this.connections = connections;
+        this.roomBytes = roomBytes;
+    }
+
+    /** How many connections suit this heap, and this number of descriptors that the node can spare. */
+    public static int connectionsWithin(long heapBytes, long descriptors) {
+        return (int) Math.min(Math.clamp(heapBytes / CONNECTION_BYTES, 256, 16_384), descriptors);
+    }
+
+    /** What the node can spare at the moment. */
+    public void resize(long bytes) {
+        if (Math.abs(bytes - roomBytes) >= STEP_BYTES) {
+            roomBytes = bytes;
+        }
+    }
+
+    int connections() {
+        return connections;
+    }
+
+    long roomBytes() {
+        return roomBytes;
+    }
+
+    /** {@code askToShed} is called from other lanes' threads. */
+    Share share(Runnable askToShed) {
+        var share = new Share(askToShed);
+        shares.add(share);
+        return share;
+    }
+
+    /**
+     * Whether to read a body of this length. To gather a large one only to refuse it makes garbage faster than a small
+     * heap is collected. Only bodies that have arrived count against it, so a stalled upload keeps out nobody.
+     */
+    boolean mayTake(long declaredBytes) {
+        return declaredBytes <= SMALL_BODY_BYTES || runningLargeBytes.get() < roomBytes / 4;
+    }
+
+    void began(int bodyBytes) {
+        if (bodyBytes > SMALL_BODY_BYTES) {
+            runningLargeBytes.addAndGet(HeapBytes.of(bodyBytes));
+        }
+    }
+
+    void ended(int bodyBytes) {
+        if (bodyBytes > SMALL_BODY_BYTES) {
+            runningLargeBytes.addAndGet(-HeapBytes.of(bodyBytes));
+        }
+    }
+
+    /** What one lane's connections hold. Only that lane's thread changes it. */
+    final class Share {
+        private final Runnable askToShed;
+        private final AtomicLong heldBytes = new AtomicLong();
+        private long told;
+
+        private Share(Runnable askToShed) {
+            this.askToShed = askToShed;
+        }
+
+        long heldBytes() {
+            return heldBytes.getAcquire();
+        }
+
+        void hold(long moreBytes) {
+            long held = heldBytes.getPlain() + moreBytes;
+            heldBytes.setRelease(held);
+            if (Math.abs(held - told) >= STEP_BYTES) {
+                toldBytes.addAndGet(held - told);
+                told = held;
+            }
+        }
+
+        /** Whether the budget is spent and this lane holds the most. If another does, that one is asked to shed. */
+        boolean mustShed() {
+            if (toldBytes.get() - told + heldBytes.getPlain() <= roomBytes) {
+                return false;
+            }
+            Share largest = Collections.max(shares, Comparator.comparingLong(Share::heldBytes));
+            if (!largest.equals(this)) {
+                largest.askToShed.run();
+            }
+            return largest.equals(this) && heldBytes.getPlain() > 0;
+        }
+    }
+}

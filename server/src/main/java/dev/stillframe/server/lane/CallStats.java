@@ -1,0 +1,41 @@
+package dev.stillframe.server.lane;
+
+import dev.stillframe.core.call.Code;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** What one lane has seen of its clients' calls. The lane's thread records, and any may read. */
+public final class CallStats {
+    /**
+     * The sum over lanes.
+     *
+     * @param refusals the reads that lanes refused themselves, which no engine has counted
+     */
+    public record Totals(Histogram reads, Histogram updates, Map<Code, Long> refusals) {}
+
+    private final Histogram reads = new Histogram();
+    private final Histogram updates = new Histogram();
+    private final AtomicLongArray refusals = new AtomicLongArray(Code.values().length);
+
+    public void answered(boolean update, long nanos) {
+        (update ? updates : reads).record(nanos / 1000);
+    }
+
+    void refused(Code code) {
+        refusals.setOpaque(code.ordinal(), refusals.getPlain(code.ordinal()) + 1);
+    }
+
+    static Totals sum(List<CallStats> lanes) {
+        var totals = new Totals(new Histogram(), new Histogram(), new EnumMap<>(Code.class));
+        for (CallStats lane : lanes) {
+            totals.reads().addAll(lane.reads);
+            totals.updates().addAll(lane.updates);
+            for (Code code : Code.values()) {
+                totals.refusals().merge(code, lane.refusals.getOpaque(code.ordinal()), Long::sum);
+            }
+        }
+        return totals;
+    }
+}

@@ -1,0 +1,208 @@
+package dev.stillframe.server.lane;
+
+import dev.stillframe.core.call.Code;
+import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.call.Request;
+import dev.stillframe.core.call.Response;
+import dev.stillframe.core.read.Lane;
+import dev.stillframe.server.http.HttpBudget;
+import dev.stillframe.server.http.HttpServer;
+import dev.stillframe.server.net.PolledLoop;
+import dev.stillframe.server.net.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Some of a node's clients, and the loop that polls them, runs their reads and writes the replies. */
+public final class HttpLane implements Executor {
+    static final long LONGEST_WAIT_NANOS = 60_000_000_000L;
+
+    /** Reads run for this long between polls, so that a backlog is in the queue, where it is seen. */
+    private static final long SLICE_NANOS = 500_000;
+
+    private static final long SWEEP_NANOS = 1_000_000_000;
+    private static final long RECHECK_NANOS = 20_000_000;
+
+    /** An engine that is merely slow refuses a late read itself, in about this time. */
+    static final long GRACE_NANOS = 100_000_000;
+
+    private static final Failure TOO_BUSY = new Failure(
+            Code.OVERLOADED,
+            "this node is too busy: the read would have waited for over " + ReadQueue.LONGEST_WAIT_NANOS / 1_000_000
+                    + " ms");
+
+    private final Transport transport = new Transport();
+    private final PolledLoop loop = transport.loop();
+    private final String name;
+    private final Function<Runnable, Lane> engines;
+    private final Lanes.Setup setup;
+    private final SlowReads slowReads;
+    private final CallStats stats = new CallStats();
+    private final ReadQueue queue = new ReadQueue();
+
+    /** Reads that wait for a slow one of their kind. */
+    private final List<OpenRead> heldBack = new ArrayList<>();
+
+    private final HttpServer http;
+    private long sweptNanos = System.nanoTime();
+    private boolean stopping;
+    private volatile boolean stopped;
+
+    HttpLane(String name, Function<Runnable, Lane> engines, Lanes.Setup setup, HttpBudget budget, SlowReads slowReads) {
+        this.name = name;
+        this.engines = engines;
+        this.setup = setup;
+        this.slowReads = slowReads;
+        this.http =
+                new HttpServer(transport, setup.tls(), budget, setup.routes().apply(this));
+    }
+
+    /** Runs a task on the lane's thread. Any thread may call this. */
+    @Override
+    public void execute(Runnable task) {
+        loop.execute(task);
+    }
+
+    /** Queues a read, or refuses it at once. */
+    public void read(Request request, long nowNanos, Consumer<Response> done) {
+        if (queue.isFull(nowNanos)) {
+            stats.refused(TOO_BUSY.code());
+            done.accept(TOO_BUSY);
+        } else {
+            queue.add(new OpenRead(request, nowNanos, request.allowedMicros(setup.limits()) * 1000, done));
+        }
+    }
+
+    public CallStats stats() {
+        return stats;
+    }
+
+    HttpServer http() {
+        return http;
+    }
+
+    int queuedReads() {
+        return queue.size();
+    }
+
+    /** Gives the lane to a new thread. The caller owns it, or has just relieved the thread that did. */
+    Shift startShift(Runnable first) {
+        var shift = new Shift(name, loop, engines, it -> {
+            first.run();
+            serve(it);
+        });
+        loop.handTo(shift.thread);
+        shift.thread.start();
+        return shift;
+    }
+
+    /** Takes over from a thread that one read has kept. The others that it had begun start again here. */
+    @SuppressWarnings("ReferenceEquality")
+    void inherit(List<OpenRead> begun, Request slow) {
+        for (OpenRead read : begun.reversed()) {
+            if (read.request == slow) {
+                long leftNanos = read.leftNanos(System.nanoTime()) + GRACE_NANOS;
+                var _ = loop.schedule(() -> refuseAsStalling(read), leftNanos, TimeUnit.NANOSECONDS);
+            } else {
+                queue.addFirst(read);
+            }
+        }
+    }
+
+    /** Has a draining lane close its connections as soon as they are quiet. */
+    void stop() {
+        loop.execute(() -> stopping = true);
+    }
+
+    boolean hasStopped() {
+        return stopped;
+    }
+
+    /**
+     * Service code runs only in the engine's turns, which are outside Netty and leave nothing here half done. So another
+     * thread can take up this loop from its top.
+     */
+    private void serve(Shift shift) {
+        long endedNanos = System.nanoTime();
+        while (!stopped) {
+            boolean behind = queue.size() > 0;
+            loop.run(behind || http.hasUnflushed() ? 0 : Math.min(shift.waitNanos(), untilTidyNanos()));
+            long beganNanos = System.nanoTime();
+            long nowNanos = beganNanos;
+            int begun = 0;
+            do {
+                begun += beginNext(shift, nowNanos);
+                if (!shift.turn()) {
+                    shift.finishAlone();
+                    return;
+                }
+            } while (queue.size() > 0 && (nowNanos = System.nanoTime()) - beganNanos < SLICE_NANOS);
+            http.flush();
+            long sinceNanos = behind ? endedNanos : beganNanos;
+            endedNanos = System.nanoTime();
+            if (begun > 0) {
+                queue.served(begun, endedNanos - sinceNanos);
+            }
+            tidy(endedNanos);
+        }
+    }
+
+    /** Returns how many reads it took from the queue. */
+    private int beginNext(Shift shift, long nowNanos) {
+        OpenRead read = queue.poll();
+        if (read == null || read.isAnswered()) {
+            return 0;
+        }
+        switch (judge(read, nowNanos)) {
+            case RUN -> shift.begin(read, nowNanos);
+            case WAIT -> heldBack.add(read);
+            case REFUSE -> refuseAsStalling(read);
+        }
+        return 1;
+    }
+
+    private SlowReads.Verdict judge(OpenRead read, long nowNanos) {
+        SlowReads.Verdict verdict = slowReads.judge(read.request, read.allowedNanos, nowNanos);
+        return verdict == SlowReads.Verdict.WAIT && read.leftNanos(nowNanos) <= 0 ? SlowReads.Verdict.REFUSE : verdict;
+    }
+
+    /** Not with {@code deadline}, which would tell a client to take the call to the next node, and stall that one too. */
+    private void refuseAsStalling(OpenRead read) {
+        if (!read.isAnswered()) {
+            Request request = read.request;
+            stats.refused(Code.OVER_BUDGET);
+            read.answer(new Failure(
+                    Code.OVER_BUDGET,
+                    "a call of " + request.service() + "." + request.method()
+                            + " has kept a thread past this one's deadline (" + request.describeDeadline(setup.limits())
+                            + "): give it less to do at a time"));
+        }
+    }
+
+    private long untilTidyNanos() {
+        if (stopping || !heldBack.isEmpty()) {
+            return RECHECK_NANOS;
+        }
+        return http.connectionCount() > 0 ? SWEEP_NANOS : LONGEST_WAIT_NANOS;
+    }
+
+    private void tidy(long nowNanos) {
+        heldBack.removeIf(read -> {
+            boolean due = judge(read, nowNanos) != SlowReads.Verdict.WAIT;
+            if (due) {
+                queue.addFirst(read);
+            }
+            return due;
+        });
+        if (nowNanos - sweptNanos >= SWEEP_NANOS) {
+            sweptNanos = nowNanos;
+            http.sweep();
+        }
+        if (stopping && http.finishDraining(nowNanos)) {
+            stopped = true;
+        }
+    }
+}

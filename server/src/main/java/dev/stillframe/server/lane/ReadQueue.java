@@ -1,0 +1,59 @@
+package dev.stillframe.server.lane;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads that a lane has not begun, in the order of their arrival. It is bounded in time: a read that would wait too
+ * long is refused as it arrives, when that costs least, and those that are let in stay prompt under any load.
+ */
+final class ReadQueue {
+    static final long LONGEST_WAIT_NANOS = 100_000_000;
+
+    /** A few slow reads, as on a node that has just started, are no overload. */
+    static final int ALWAYS_ROOM_FOR = 64;
+
+    /** One dear read says little about the next, so the estimate counts only once reads really wait. */
+    private static final long BACKLOG_NANOS = 20_000_000;
+
+    /** The estimate follows about this much of the lane's recent work. */
+    private static final long MEMORY_NANOS = 100_000_000;
+
+    private final ArrayDeque<OpenRead> reads = new ArrayDeque<>();
+    private long recentNanos;
+    private long recentReads;
+
+    boolean isFull(long nowNanos) {
+        return reads.size() >= ALWAYS_ROOM_FOR
+                && nowNanos - reads.element().arrivedNanos > BACKLOG_NANOS
+                && reads.size() * recentNanos >= LONGEST_WAIT_NANOS * recentReads;
+    }
+
+    void add(OpenRead read) {
+        reads.add(read);
+    }
+
+    /** For a read that has had its wait. */
+    void addFirst(OpenRead read) {
+        reads.addFirst(read);
+    }
+
+    @Nullable
+    OpenRead poll() {
+        return reads.poll();
+    }
+
+    int size() {
+        return reads.size();
+    }
+
+    /** Hears that the lane got through some reads in this time, with all that it did beside them. */
+    void served(int count, long nanos) {
+        recentReads += count;
+        recentNanos += nanos;
+        if (recentNanos > MEMORY_NANOS) {
+            recentNanos /= 2;
+            recentReads = (recentReads + 1) / 2;
+        }
+    }
+}

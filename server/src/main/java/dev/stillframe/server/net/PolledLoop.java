@@ -1,0 +1,201 @@
+package dev.stillframe.server.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoRegistration;
+import io.netty.util.concurrent.AbstractScheduledEventExecutor;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event loop that its owner polls between other work, and that can be given to another thread. Netty's own
+ * {@code ManualIoEventLoop} keeps its first owner for good, so its sockets would be lost with a thread that is stuck.
+ */
+public final class PolledLoop extends AbstractScheduledEventExecutor implements IoEventLoop {
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Wait wait = new Wait();
+    private final Promise<@Nullable Void> closed = newPromise();
+    private final IoHandler sockets;
+    private volatile Thread owner = Thread.currentThread();
+
+    PolledLoop(IoHandlerFactory factory) {
+        if (!factory.isChangingThreadSupported()) {
+            throw new IllegalArgumentException(factory + " is tied to one thread");
+        }
+        sockets = factory.newHandler(this);
+        sockets.initialize();
+    }
+
+    /** The last owner must be outside this loop's methods, and never come back to them or to its channels. */
+    public void handTo(Thread thread) {
+        owner = thread;
+    }
+
+    /** Waits this long at most for an event, and then handles those that have come. */
+    public void run(long waitNanos) {
+        if (!inEventLoop()) {
+            throw new IllegalStateException("only " + owner.getName() + " may poll this loop");
+        }
+        wait.nanos = waitNanos;
+        sockets.run(wait);
+        fetchFromScheduledTaskQueue(tasks);
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            safeExecute(task);
+        }
+    }
+
+    public void runNow() {
+        run(0);
+    }
+
+    /** Ends the owner's wait, or else its next one. Any thread may call this. */
+    public void wake() {
+        execute(() -> {});
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+        sockets.wakeup();
+    }
+
+    @Override
+    public boolean inEventLoop(Thread thread) {
+        return thread.equals(owner);
+    }
+
+    @Override
+    public Future<IoRegistration> register(IoHandle handle) {
+        Promise<IoRegistration> registered = newPromise();
+        if (inEventLoop()) {
+            register(handle, registered);
+        } else {
+            execute(() -> register(handle, registered));
+        }
+        return registered;
+    }
+
+    private void register(IoHandle handle, Promise<IoRegistration> registered) {
+        try {
+            registered.setSuccess(sockets.register(handle));
+        } catch (Exception e) {
+            registered.setFailure(e);
+        }
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // Netty's own bootstraps still come this way.
+    public ChannelFuture register(Channel channel) {
+        return register(channel, new DefaultChannelPromise(channel, this));
+    }
+
+    @Override
+    @SuppressWarnings("deprecation")
+    public ChannelFuture register(ChannelPromise promise) {
+        return register(promise.channel(), promise);
+    }
+
+    @Override
+    @SuppressWarnings("deprecation")
+    public ChannelFuture register(Channel channel, ChannelPromise promise) {
+        channel.unsafe().register(this, promise);
+        return promise;
+    }
+
+    @Override
+    public boolean isCompatible(Class<? extends IoHandle> type) {
+        return sockets.isCompatible(type);
+    }
+
+    @Override
+    public boolean isIoType(Class<? extends IoHandler> type) {
+        return type.isInstance(sockets);
+    }
+
+    @Override
+    public PolledLoop next() {
+        return this;
+    }
+
+    @Override
+    public @Nullable IoEventLoopGroup parent() {
+        return null;
+    }
+
+    /** Closes every socket at once. Only the owner may call this. */
+    @Override
+    @SuppressWarnings("deprecation") // Elsewhere it would cut off tasks that are under way.
+    public void shutdown() {
+        if (!closed.isDone()) {
+            sockets.prepareToDestroy();
+            runNow();
+            cancelScheduledTasks();
+            sockets.destroy();
+            closed.setSuccess(null);
+        }
+    }
+
+    @Override
+    public Future<?> shutdownGracefully(long quietPeriod, long timeout, TimeUnit unit) {
+        shutdown();
+        return closed;
+    }
+
+    @Override
+    public Future<?> terminationFuture() {
+        return closed;
+    }
+
+    @Override
+    public boolean isShuttingDown() {
+        return closed.isDone();
+    }
+
+    @Override
+    public boolean isShutdown() {
+        return closed.isDone();
+    }
+
+    @Override
+    public boolean isTerminated() {
+        return closed.isDone();
+    }
+
+    @Override
+    public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
+        return closed.await(timeout, unit);
+    }
+
+    /** How long one poll may block. */
+    private final class Wait implements IoHandlerContext {
+        long nanos;
+
+        @Override
+        public boolean canBlock() {
+            return nanos > 0 && tasks.isEmpty() && !hasScheduledTasks();
+        }
+
+        @Override
+        public long delayNanos(long nowNanos) {
+            long scheduled = nextScheduledTaskNano();
+            return scheduled < 0 ? nanos : Math.min(nanos, scheduled);
+        }
+
+        @Override
+        public long deadlineNanos() {
+            return ticker().nanoTime() + delayNanos(0);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package dev.stillframe.server.routes;
+
+import dev.stillframe.core.cluster.Limits;
+import java.util.concurrent.Executor;
+import org.slf4j.LoggerFactory;
+
+/** What the routes of all lanes have in common. {@code replica}, {@code reports} and {@code admin} are for its thread. */
+public final class Shared {
+    final Limits limits;
+    final Access access;
+    final Executor replicaThread;
+    final ReplicaGuard replica;
+    final Reports reports;
+    final AdminRoutes admin;
+    final FailureLog failures = new FailureLog(LoggerFactory.getLogger("call"), System::nanoTime);
+
+    public Shared(
+            Limits limits,
+            Access access,
+            Executor replicaThread,
+            ReplicaGuard replica,
+            Reports reports,
+            AdminRoutes admin) {
+        this.limits = limits;
+        this.access = access;
+        this.replicaThread = replicaThread;
+        this.replica = replica;
+        this.reports = reports;
+        this.admin = admin;
+    }
+}
