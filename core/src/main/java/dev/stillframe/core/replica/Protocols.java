@@ -13,6 +13,7 @@ import dev.stillframe.core.proof.Proofs;
 import dev.stillframe.core.read.LocalReads;
 import dev.stillframe.core.read.Pool;
 import dev.stillframe.core.read.Reads;
+import dev.stillframe.core.store.Store;
 import dev.stillframe.core.submit.Command;
 import dev.stillframe.core.submit.Submissions;
 import dev.stillframe.core.submit.Updates;
@@ -23,6 +24,7 @@ import java.io.IOException;
 final class Protocols {
     final Replication replication;
     final Tokens tokens;
+    final Store store;
     final ClusterSource source;
     final Chains chains;
     final RowServer rowServer;
@@ -37,6 +39,7 @@ final class Protocols {
 
     Protocols(Node node) throws IOException {
         this.replication = new Replication(node);
+        this.store = Store.of(node.settings());
         this.survey = new Survey(node);
         this.tokens = new Tokens(node.settings().tokenSecret());
         Ledger ledger = replication.ledger;

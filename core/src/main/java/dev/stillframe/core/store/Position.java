@@ -1,0 +1,83 @@
+package dev.stillframe.core.store;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's place in an {@link Index}, with a copy of the newest version of the leaf there. */
+final class Position {
+    final Leaf leaf;
+
+    private @Nullable Root root;
+    private @Nullable Branch branch;
+    private int branchPlace;
+    private int leafPlace;
+
+    Position(Cells cells) {
+        this.leaf = new Leaf(cells);
+    }
+
+    /** Goes to the leaf that holds a key. Returns false if memory has been reused since the generation was taken. */
+    boolean seek(Index index, byte[] key, int length, int generation) {
+        int skip = index.prefix.length;
+        Root taken = index.root();
+        branchPlace = taken.placeOf(key, 0, length, skip);
+        Branch found = taken.branch(branchPlace);
+        root = taken;
+        branch = found;
+        long head = found.head(key, 0, length, skip);
+        leafPlace = found.floor(head);
+        if (!leaf.load(found.number(leafPlace), generation)) {
+            return false;
+        }
+        if (found.headAt(leafPlace) != head || leaf.compareFence(key, length, skip) <= 0) {
+            return true;
+        }
+        int high = leafPlace - 1;
+        leafPlace = found.floor(head - 1);
+        while (leafPlace < high) {
+            int middle = (leafPlace + high + 1) >>> 1;
+            if (!leaf.load(found.number(middle), generation)) {
+                return false;
+            }
+            if (leaf.compareFence(key, length, skip) <= 0) {
+                leafPlace = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return leaf.load(found.number(leafPlace), generation);
+    }
+
+    /** Moves to the next leaf, or the one before, without loading it. Returns false if there is none. */
+    boolean step(boolean backward) {
+        int by = backward ? -1 : 1;
+        if (leafPlace + by >= 0 && leafPlace + by < branch().count()) {
+            leafPlace += by;
+            return true;
+        }
+        Root taken = Objects.requireNonNull(root);
+        if (branchPlace + by < 0 || branchPlace + by == taken.count()) {
+            return false;
+        }
+        branchPlace += by;
+        branch = taken.branch(branchPlace);
+        leafPlace = backward ? branch.count() - 1 : 0;
+        return true;
+    }
+
+    int cell() {
+        return branch().number(leafPlace);
+    }
+
+    Branch branch() {
+        return Objects.requireNonNull(branch);
+    }
+
+    int branchPlace() {
+        return branchPlace;
+    }
+
+    int leafPlace() {
+        return leafPlace;
+    }
+}

@@ -1,0 +1,85 @@
+package dev.stillframe.core.store;
+
+import dev.stillframe.core.ledger.StateKeys;
+import dev.stillframe.core.wire.Decoder;
+import dev.stillframe.core.wire.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/** What a store holds of one table of one group, and how much it is read. */
+public final class Table {
+    /** The id of keys that no store holds. */
+    public static final long NONE = 0;
+
+    private final long id;
+    private final byte[] prefix;
+    private final byte[] end;
+
+    /** Every row, from the first up to wherever the fill has come. */
+    volatile @Nullable Index whole;
+
+    /** Rows that were fetched one by one. */
+    volatile @Nullable Index hot;
+
+    /** A sample of the lookups. Lanes add to it with no care for each other, since a lost one does no harm. */
+    int sampledReads;
+
+    /** The key at which the next hot rows are evicted. */
+    byte[] hand;
+
+    Table(long id) {
+        this.id = id;
+        this.prefix = prefixOf(id);
+        this.end = StateKeys.after(prefix);
+        this.hand = prefix;
+    }
+
+    /** A service's table is known by its prefix, which is negative, and one of the platform's by its space plus one. */
+    public static long idOf(byte[] key, int offset, int length) {
+        if (length >= Long.BYTES && key[offset] < 0) {
+            return new Decoder(key, offset, length).i64();
+        }
+        boolean deployment = length >= 2 && key[offset] == 0 && key[offset + 1] == StateKeys.Space.DEPLOYMENT.ordinal();
+        return deployment ? key[offset + 1] + 1L : NONE;
+    }
+
+    public static byte[] prefixOf(long id) {
+        return id < 0 ? new Encoder(Long.BYTES).i64(id).toBytes() : new byte[] {0, (byte) (id - 1)};
+    }
+
+    public long id() {
+        return id;
+    }
+
+    /** The first key after the table. */
+    public byte[] end() {
+        return end;
+    }
+
+    /** The first key that the fill has not reached, or null if the table is held whole. */
+    public byte @Nullable [] unfilledFrom() {
+        Index index = whole;
+        return index == null ? prefix : index.limit();
+    }
+
+    /** The bytes of the part that is filled. */
+    public long wholeBytes() {
+        Index index = whole;
+        return index == null ? 0 : index.sizeBytes();
+    }
+
+    /** About how many lookups there have been since this was last called. A scan counts as several. */
+    public long takeReads() {
+        long reads = sampledReads;
+        sampledReads = 0;
+        return reads;
+    }
+
+    byte[] prefix() {
+        return prefix;
+    }
+
+    long hotBytes() {
+        Index index = hot;
+        return index == null ? 0 : index.sizeBytes();
+    }
+}
