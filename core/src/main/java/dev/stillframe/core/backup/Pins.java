@@ -1,5 +1,8 @@
 package dev.stillframe.core.backup;
 
+import dev.stillframe.core.call.Heights;
+import dev.stillframe.core.frame.Verdict;
+import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
@@ -47,13 +50,15 @@ public final class Pins {
 
     private final Node node;
     private final Ledger ledger;
-    private final BooleanSupplier serving;
+    private final Frames frames;
+private final BooleanSupplier serving;
     private @Nullable Pin pin;
 
-    public Pins(Node node, Ledger ledger, BooleanSupplier serving) {
+    public Pins(Node node, Ledger ledger, Frames frames, BooleanSupplier serving) {
         this.node = node;
         this.ledger = ledger;
-        this.serving = serving;
+        this.frames = frames;
+this.serving = serving;
     }
 
     /** Pins a frame as soon as it is sealed, and answers with its height, digest and number of parts. */
@@ -104,9 +109,21 @@ public final class Pins {
         if (held.checkpoint != null) {
             pin = expired || costsTooMuch(held, held.checkpoint) ? null : held;
         } else if (expired || ledger.hasSealed(held.frame)) {
-            take(held);
-        }
-    }
+            takeIfInOrder(held, expired); } }
+
+/** A backup is a read of every group, and must not show an update without one that was acknowledged before it. */
+private void takeIfInOrder(Pin wanted, boolean expired) {
+Heights all = new Heights(0);
+node.topology().groupNumbers().forEach(group -> all.add(group, 0));
+Verdict verdict = frames.orders(wanted.frame, all);
+if (verdict == Verdict.STAND || !ledger.hasSealed(wanted.frame)) {
+take(wanted);
+} else if (verdict == Verdict.WAIT && !expired) {
+frames.seek(wanted.frame, all);
+} else {
+pin = null;
+wanted.pinned.accept(new Failure(Code.UNAVAILABLE, "some groups did not hear each other at that frame, so the order of their updates is unknown"));
+} }
 
     private void take(Pin wanted) {
         AppliedBlock block = serving.getAsBoolean() ? ledger.atFrame(wanted.frame) : null;

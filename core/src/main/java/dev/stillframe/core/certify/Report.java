@@ -1,7 +1,5 @@
 package dev.stillframe.core.certify;
 
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.frame.Silences;
 import dev.stillframe.core.link.LinkMessage;
 import dev.stillframe.core.link.Tag;
 import dev.stillframe.core.wire.Decoder;
@@ -12,21 +10,12 @@ import dev.stillframe.core.wire.Encoder;
  *
  * @param start tells this run of the follower from earlier ones, whose monotonic clocks had other origins
  * @param askedAt the follower's monotonic clock, for the leader to echo
- * @param echo the leader's monotonic clock in its newest {@link Pulse}
- * @param leadersVersion the version of the leader's table of leaders that the follower has
- * @param silences the latest that it has heard, for a leader that is new
+ * @param echo the leader's monotonic clock in its newest {@link Pulse}, or 0
+ * @param eager whether it wants each certificate at once
  */
-public record Report(long term, Mark tip, long start, long askedAt, long echo, long leadersVersion, Silences silences)
-        implements LinkMessage {
-    public static Report read(Decoder in, Topology topology) {
-        return new Report(
-                in.varint(),
-                Mark.read(in),
-                in.i64(),
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                Silences.read(in, topology));
+public record Report(long term, Mark tip, long start, long askedAt, long echo, boolean eager) implements LinkMessage {
+    public static Report read(Decoder in) {
+        return new Report(in.varint(), Mark.read(in), in.i64(), in.varint(), in.varint(), in.bool());
     }
 
     @Override
@@ -37,7 +26,6 @@ public record Report(long term, Mark tip, long start, long askedAt, long echo, l
     @Override
     public void write(Encoder out) {
         tip.write(out.varint(term));
-        out.i64(start).varint(askedAt).varint(echo).varint(leadersVersion);
-        silences.write(out);
+        out.i64(start).varint(askedAt).varint(echo).bool(eager);
     }
 }

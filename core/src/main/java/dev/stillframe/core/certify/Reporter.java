@@ -14,38 +14,35 @@ public final class Reporter {
 
     private final Node node;
     private final Ledger ledger;
-    private final Leaders leaders;
+    
     private final Horizon horizon;
     private final long start;
     private final ArrayDeque<Mark> waiting = new ArrayDeque<>();
     private @Nullable Pulse newest;
-    private long leadersVersion;
+    private boolean echoOwed;
+private boolean reportedEager;
     private long acknowledgedIndex;
     private long reportedHeight;
     private boolean diverged;
 
-    public Reporter(Node node, Ledger ledger, Leaders leaders, Horizon horizon) {
+    public Reporter(Node node, Ledger ledger, Horizon horizon) {
         this.node = node;
         this.ledger = ledger;
-        this.leaders = leaders;
+        
         this.horizon = horizon;
         this.start = node.host().random().nextLong();
     }
 
     public void receive(Pulse pulse) {
-        if (newest == null || pulse.term() > newest.term()) {
-            leadersVersion = 0;
-            newest = pulse;
-        } else if (pulse.term() == newest.term() && pulse.sentAt() > newest.sentAt()) {
-            newest = pulse;
-        }
-        if (pulse.leaders() != null) {
-            leaders.learnAll(pulse.leaders());
-            leadersVersion = pulse.term() == newest.term() ? pulse.leadersVersion() : leadersVersion;
-        }
-        horizon.hear(pulse.silences());
-        horizon.hear(pulse.stable(), pulse.start() == start ? pulse.confirmedAt() : Long.MIN_VALUE);
-        long known = waiting.isEmpty()
+        if (newest == null || pulse.term() > newest.term() || (pulse.term() == newest.term() && pulse.sentAt() > newest.sentAt())) {
+newest = pulse;
+}
+echoOwed |= pulse.urgent();
+if (pulse.start() == start) {
+horizon.contact(pulse.contactAt());
+horizon.anchor(pulse.sealed(), pulse.confirmedAt());
+}
+long known = waiting.isEmpty()
                 ? ledger.certified().height()
                 : waiting.getLast().height();
         if (pulse.certified().height() > known) {
@@ -83,25 +80,23 @@ public final class Reporter {
         diverged = false;
     }
 
-    /** Rides on an acknowledgement, or follows one that left before its entries were applied. */
-    public void report(int leader, long term, long lastIndex) {
-        long height = ledger.tip().height();
-        if (node.outbox().isOpen(leader)) {
-            acknowledgedIndex = lastIndex;
-        } else if (height == reportedHeight || reportedHeight >= acknowledgedIndex) {
-            return;
-        }
-        reportedHeight = height;
-        Pulse pulse = newest != null && newest.term() == term ? newest : null;
-        node.send(
-                leader,
-                new Report(
-                        term,
-                        Mark.of(ledger.tip()),
-                        start,
-                        node.now(),
-                        pulse == null ? 0 : pulse.sentAt(),
-                        pulse == null ? 0 : leadersVersion,
-                        horizon.silences()));
-    }
+/**
+ * Rides on an acknowledgement, or follows one that left before its entries were applied.
+ *
+ * @param joined until then it echoes nothing, as it may have forgotten a vote for a later leader
+ */
+public void report(int leader, long term, long lastIndex, boolean joined) {
+long height = ledger.tip().height();
+boolean urgent = echoOwed || (horizon.isEager() && !reportedEager);
+if (node.outbox().isOpen(leader)) {
+acknowledgedIndex = lastIndex;
+} else if (!urgent && (height == reportedHeight || reportedHeight >= acknowledgedIndex)) {
+return;
+}
+reportedHeight = height;
+reportedEager = horizon.isEager();
+echoOwed = false;
+long echo = joined && newest != null && newest.term() == term ? newest.sentAt() : 0;
+node.send(leader, new Report(term, Mark.of(ledger.tip()), start, node.now(), echo, reportedEager));
+}
 }

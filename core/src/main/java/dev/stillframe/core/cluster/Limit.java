@@ -11,7 +11,7 @@ public enum Limit {
     MAX_DEADLINE_MS(5_000, "the most time that a caller may ask for"),
     STALENESS_MS(2_000, "the age of the oldest frame that a read may use"),
     HOLD_MS(500, "how long a silent group holds up other groups' replies"),
-    CLOCK_MARGIN_MS(100, "how far apart the clocks of groups that cannot hear each other may be"),
+    CLOCK_MARGIN_MS(100, "how long a peer may take to tell a starting node the time, twice over"),
     SNAPSHOT_WINDOW_MS(10_000, "how long a snapshot is kept"),
     SNAPSHOT_HEAP_PERCENT(10, "the share of the heap for old snapshots"),
     ROW_CACHE_HEAP_PERCENT(5, "the share of the heap for rows that were read lately"),

@@ -60,7 +60,8 @@ public final class RowServer {
     }
 
     public void fetch(int from, Fetch fetch) {
-        boolean patient = expectsSeals() && waiting.size() < MOST_WAITING;
+        horizon.beEager();
+boolean patient = expectsSeals() && waiting.size() < MOST_WAITING;
         waiting.add(new Waiting(from, fetch, node.now() + (patient ? LONGEST_WAIT_MICROS : 0)));
     }
 

@@ -1,52 +1,64 @@
 package dev.stillframe.core.frame;
 
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.wire.Decoder;
 
-/** What a replica knows of the present: the stable frame, which groups are late, and how long ago its group was sure of its leader. */
+/** What a node knows of the present: every group's seal, and how long ago its own group was sure of its leader. */
 public final class Horizon {
     private static final long NEVER = Long.MIN_VALUE / 2;
     private static final long IN_TOUCH_MICROS = 300_000;
-
     private static final long IDLE_STEP_MICROS = 130_000;
-
     private static final long ELECTION_MICROS = 500_000;
+    private static final long EAGER_MICROS = 2_000_000;
 
+    final Leaders leaders;
+    final SealTable table;
+    final Anchors anchors;
     private final Node node;
-    private long stable;
-    private Silences silences = Silences.NONE;
     private long contactAt = NEVER;
     private long stepMicros;
-    private long firstContactAt = NEVER;
     private long term;
     private long termBeganAt = NEVER;
+    private long eagerUntil = NEVER;
 
-    public Horizon(Node node) {
+    // While it leads.
+    private long roundAt;
+    private long certificateRoundAt;
+    private long echoRoundAt;
+    private long followedAt = NEVER;
+    private int hub = Topology.NO_NODE;
+    private boolean listenedTo;
+
+    public Horizon(Node node, Leaders leaders) {
         this.node = node;
+        this.leaders = leaders;
+        this.table = new SealTable(node, leaders);
+        this.anchors = new Anchors(node);
     }
 
-    /** How far a group may trail before the stable frame leaves it out. Less than {@link #frame} allows. */
-    static long stableAgeMicros(Limits limits) {
-        return limits.micros(Limit.STALENESS_MS) * 2 / 5;
+    /** Takes in another node's {@link Bulletin}. */
+    public void merge(Decoder bulletin) {
+        table.merge(bulletin);
     }
 
-    /** Takes a leader's word, given when a majority had followed it up to the monotonic time {@code confirmedAt}. */
-    public void hear(long stableFrame, long confirmedAt) {
-        stable = Math.max(stable, stableFrame);
-        if (confirmedAt > contactAt) {
-            stepMicros = Math.min(confirmedAt - contactAt, IDLE_STEP_MICROS);
-            contactAt = confirmedAt;
-        }
-        if (firstContactAt == NEVER && contactAgeMicros() <= halfStalenessMicros()) {
-            firstContactAt = node.now();
-        }
+    /** Passes a request on to this replica's leader, with whatever came along with it. */
+    public void forward(Ask ask, int leader) {
+        node.send(leader, table.whole());
+        node.send(leader, ask);
     }
 
-    /** Keeps the latest word of any leader, whichever sibling brings it. */
-    public void hear(Silences heard) {
-        if (heard.asOf() >= silences.asOf()) {
-            silences = heard;
+    /** Hears that at the monotonic time {@code atMicros}, this node's group had sealed nothing after a stamp. */
+    public void anchor(long sealed, long atMicros) {
+        table.seal(node.group(), sealed);
+        anchors.add(node.group(), sealed, atMicros);
+    }
+
+    /** Hears that a majority followed the leader until about this monotonic time. No promise rests on it. */
+    public void contact(long atMicros) {
+        if (atMicros > contactAt) {
+            stepMicros = Math.min(atMicros - contactAt, IDLE_STEP_MICROS);
+            contactAt = atMicros;
         }
     }
 
@@ -54,6 +66,7 @@ public final class Horizon {
         if (current > term) {
             term = current;
             termBeganAt = node.now();
+            
         }
     }
 
@@ -62,47 +75,81 @@ public final class Horizon {
         return node.now() - termBeganAt < ELECTION_MICROS;
     }
 
-    public Silences silences() {
-        return silences;
-    }
-
-    public long stable() {
-        return stable;
-    }
-
-    public long contactAgeMicros() {
-        return node.now() - contactAt;
-    }
-
     /** False once another node is likely to serve a client better. Contact is rarer in an idle group, which has longer. */
     public boolean isInTouch() {
-        return contactAgeMicros() <= IN_TOUCH_MICROS + stepMicros;
+        return node.now() <= inTouchUntil();
     }
 
-    /**
-     * The frame for a read that arrives now, or -1 if this replica cannot vouch for any. Half of the staleness limit
-     * goes to the age of its contact, which bounds how far its clock may trail, and half to the age of the frame. The
-     * frame is never from before the first contact, because a wrong wall clock may have left out any amount of downtime.
-     */
-    public long frame(long token) {
-        return frame(token, 1, 0);
+    /** Notes that others read from this replica, so that it wants each certificate at once for a while. */
+    public void beEager() {
+        eagerUntil = node.now() + EAGER_MICROS;
     }
 
-    /**
-     * @param stepMicros what the stable frame is rounded down to a multiple of, so that more reads share one
-     * @param lagMicros how much earlier still it is taken, so that the streams of changes have passed it
-     */
-    public long frame(long token, long stepMicros, long lagMicros) {
-        long half = halfStalenessMicros();
-        if (contactAgeMicros() > half) {
-            return -1;
+    public boolean isEager() {
+        return node.now() < eagerUntil;
+    }
+
+    /** The time that a leader's pulse carries now. */
+    public long pulseAt() {
+        return Math.max(node.now(), roundAt);
+    }
+
+    /** Eager followers should have had a pulse of this time. */
+    public long certificateRoundAt() {
+        return certificateRoundAt;
+    }
+
+    /** A majority should echo a pulse of this time at once. */
+    public long echoRoundAt() {
+        return echoRoundAt;
+    }
+
+    /** Hears that a majority, this leader included, has echoed pulses of this time. */
+    public void followed(long pulseAt) {
+        followedAt = Math.max(followedAt, pulseAt);
+    }
+
+    public void stopLeading() { lead(Topology.NO_NODE, false); }
+
+/** Returns a time that no pulse so far has had, and that every later one will have reached. */
+    long beginRound(boolean certificate, boolean echo) {
+        roundAt = pulseAt() + 1;
+        certificateRoundAt = certificate ? roundAt : certificateRoundAt;
+        echoRoundAt = echo ? roundAt : echoRoundAt;
+        return roundAt;
+    }
+
+    boolean isConfirmed(long pulseAt) {
+        return followedAt >= pulseAt || node.topology().majority() == 1;
+    }
+
+    long inTouchUntil() {
+        return contactAt + IN_TOUCH_MICROS + stepMicros;
+    }
+
+    void lead(int ownHub, boolean hasListeners) {
+        hub = ownHub;
+        listenedTo = hasListeners;
+    }
+
+    /** The hub that this node reports to, if it leads. */
+    int hub() {
+        return hub;
+    }
+
+    boolean isListenedTo() {
+        return listenedTo;
+    }
+
+    /** Sends a request and this node's table to a group's leader and, in case that has changed, to any of its replicas. */
+    void ask(int group, Ask ask, boolean doubtingLeader) {
+        int leader = leaders.node(group);
+        forward(ask, leader);
+        if (doubtingLeader) {
+            int other = node.topology().node(group, node.host().random().nextInt(node.topology().replicas()));
+            if (other != leader && other != node.self()) {
+                forward(ask, other);
+            }
         }
-        return Math.max(
-                Math.max(stable - stable % stepMicros - lagMicros, token),
-                node.clock().now() - Math.min(half, node.now() - firstContactAt));
-    }
-
-    private long halfStalenessMicros() {
-        return node.limits().micros(Limit.STALENESS_MS) / 2;
     }
 }

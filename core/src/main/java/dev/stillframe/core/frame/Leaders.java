@@ -44,19 +44,4 @@ public final class Leaders {
     public long version() {
         return version;
     }
-
-    public byte[] toBytes() {
-        Encoder out = new Encoder();
-        for (int group = 0; group < terms.length; group++) {
-            out.varint(replicas[group]).varint(terms[group]);
-        }
-        return out.toBytes();
-    }
-
-    public void learnAll(byte[] table) {
-        Decoder in = new Decoder(table);
-        for (int group = 0; group < terms.length; group++) {
-            learn(topology.node(group, in.below(topology.replicas())), in.varint());
-        }
-    }
 }

@@ -1,116 +1,170 @@
 package dev.stillframe.core.frame;
 
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.node.Node;
-import java.util.BitSet;
+import java.util.List;
 
-/** A leader's exchange of seals with the other groups' leaders. It lasts for one term. */
+/**
+ * A leader's exchange with the other groups, for one term. Each round of blocks has two steps. First every leader tells
+ * its {@link Sections hub} of its seal and hears of all the others, which releases replies. Then it has its followers
+ * confirm a {@link Word}, and the words go by way of the hubs to the nodes that serve reads.
+ */
 public final class Seals {
     /** How often a group with nothing to do seals. */
     public static final long IDLE_MICROS = 250_000;
 
-    private final Node node;
-    private final Leaders leaders;
-    private final long term;
-    private final long askAgainMicros;
-    private final long[] sealed;
-    private final long[] askAt;
-    private final int[] asked;
-    private final BitSet owed = new BitSet();
-    private long needed;
-    private long wantedHere;
-    private long wantedAnywhere;
-    private long announcedWant;
+    /** Wishes that follow each other within this time are taken for a stream. */
+    private static final long STREAM_GAP_MICROS = 45_000;
 
-    public Seals(Node node, Leaders leaders, long term) {
+    private static final int LEAST_INTERVALS_AHEAD = 6;
+
+    private final Node node;
+    private final Horizon horizon;
+    private final SealTable table;
+    private final Hold hold;
+    private final Drafts drafts;
+    private final Audience audience;
+    private final Chase chase;
+    private final Pace toSection;
+    private final Pace toHubs;
+    private long needed;
+    private boolean lone;
+    private long toldWanted;
+    private long toldSeal;
+    private int toldHub = Topology.NO_NODE;
+    private long sectionCovered;
+    private long settledWish;
+
+    /** {@code inherited} is the stamp of the term's first block. */
+    public Seals(Node node, Horizon horizon, long inherited) {
         this.node = node;
-        this.leaders = leaders;
-        this.term = term;
-        this.askAgainMicros = node.settings().hasGrid() ? 120_000 : 40_000;
-        this.sealed = new long[node.topology().groups()];
-        this.askAt = new long[sealed.length];
-        this.asked = new int[sealed.length];
-        owed.set(0, sealed.length);
+        this.horizon = horizon;
+        this.table = horizon.table;
+        this.hold = new Hold(node, table, inherited);
+        this.drafts = new Drafts(node, horizon, hold);
+        this.audience = new Audience(node, table, horizon.leaders);
+        this.chase = new Chase(node, horizon);
+        this.toSection = new Pace(node.timers());
+        this.toHubs = new Pace(node.timers());
+        // No frame before this one is safe by this leader's words.
+        want(inherited);
+    }
+
+    public Hold hold() {
+        return hold;
     }
 
     /** The newest stamp that a group is known to have sealed, or 0. */
     public long of(int group) {
-        return sealed[group];
-    }
-
-    /** Whether a group's next seal is being chased. */
-    boolean isLate(int group) {
-        return askAt[group] != 0;
+        return table.sealed(group);
     }
 
     /** The stamp that this group should reach, with empty blocks if need be. */
     public long wanted() {
-        return wantedAnywhere;
+        return table.wanted();
     }
 
     /**
-     * Asks every group to seal a stamp. A group that asks twice running asks for the next few stamps as well, so that
-     * under load its wishes ride on its seals and all groups cut their blocks together.
+     * Asks every group to seal a stamp. In a stream of wishes it asks for the next few stamps as well, so that wishes
+     * ride on seals and all groups cut their blocks together.
      */
     public void want(long stamp) {
         if (stamp <= needed) {
             return;
         }
-        long ahead = 6 * node.settings().blockIntervalMicros();
-        wantedHere = Math.max(wantedHere, stamp - needed <= ahead ? stamp + ahead : stamp);
-        wantedAnywhere = Math.max(wantedAnywhere, wantedHere);
+        long gap = stamp - needed;
+        boolean stream = gap <= STREAM_GAP_MICROS;
+        lone |= !stream && stamp > table.wanted();
         needed = stamp;
-        if (announcedWant < stamp) {
-            owed.set(0, sealed.length);
+        table.want(stamp + (stream ? Math.max(2 * gap, LEAST_INTERVALS_AHEAD * node.settings().blockIntervalMicros()) : 0));
+    }
+
+    public void receive(Ask ask) {
+        table.want(ask.stamp());
+        if (ask.stamp() > hold.ownSeal()) {
+            audience.await(ask.asker(), ask.stamp());
+        }
+        switch (ask.kind()) {
+            case SEAL -> {
+                if (ask.stamp() <= hold.ownSeal()) {
+                    node.send(ask.asker(), table.whole());
+                }
+            }
+            case LISTEN -> {
+                audience.listen(ask.asker());
+                drafts.take(ask);
+            }
+            case CONFIRM -> drafts.take(ask);
         }
     }
 
-    public void receive(Seal seal) {
-        int group = node.topology().groupOf(seal.leader());
-        if (leaders.learn(seal.leader(), seal.term()) || seal.asking()) {
-            owed.set(group);
+    /** Tells the others what is new. It follows the hold's turn, and the replies that this released. */
+    public void turn() {
+        Topology topology = node.topology();
+        boolean worded = drafts.turn();
+        List<Integer> section = Sections.around(node.group(), topology);
+        int hub = horizon.leaders.node(Sections.hubOf(section, table));
+        if (hub != node.self()) {
+            toldWanted = Math.max(toldWanted, table.othersWanted());
         }
-        if (seal.sealed() > sealed[group]) {
-            sealed[group] = seal.sealed();
-            askAt[group] = 0;
-            asked[group] = 0;
+        // A wish that has been told and is still to come will be followed by a seal, which carries the next.
+        boolean wish = table.wanted() > toldWanted && toldWanted < node.clock().now();
+        long covered = table.coveredBy(topology.groupNumbers());
+        if (lone) {
+            askSection(section);
         }
-        wantedAnywhere = Math.max(wantedAnywhere, seal.wanted());
+        if (hub == node.self()) {
+            gather(section, covered, wish || hub != toldHub);
+        } else if (hold.ownSeal() > toldSeal || worded || hub != toldHub || wish) {
+            node.send(hub, table.rowsOf(List.of(node.group())));
+            toldSeal = hold.ownSeal();
+            toldWanted = table.wanted();
+        }
+        toldHub = hub;
+        audience.turn(hold.ownSeal(), covered);
+        chase.turn(needed);
+        horizon.lead(hub, audience.hasListeners());
     }
 
-    /** Tells the other leaders what is new, and chases those whose seals are late. */
-    public void turn(long ownSeal) {
-        if (ownSeal > sealed[node.group()]) {
-            sealed[node.group()] = ownSeal;
-            owed.set(0, sealed.length);
-        }
-        if (owed.cardinality() == sealed.length) {
-            announcedWant = wantedHere;
-        }
-        long overdue = Math.max(needed, node.clock().now() - IDLE_MICROS - askAgainMicros);
-        for (int group = 0; group < sealed.length; group++) {
+    /** One update in a quiet cluster need not wait for the steps to the hub and back. */
+    private void askSection(List<Integer> section) {
+        lone = false;
+        Bulletin own = table.rowsOf(List.of(node.group()));
+        for (int group : section) {
             if (group != node.group()) {
-                tell(group, sealed[group] < overdue);
+                node.send(horizon.leaders.node(group), own);
+                node.send(horizon.leaders.node(group), new Ask(node.self(), Ask.Kind.SEAL, needed, 0));
             }
         }
-        owed.clear();
     }
 
-    private void tell(int group, boolean late) {
-        if (late && askAt[group] == 0) {
-            askAt[group] = node.now() + askAgainMicros;
+    private void gather(List<Integer> section, long covered, boolean urgent) {
+        Topology topology = node.topology();
+        // The last round of a stream has no next one to carry its words.
+        boolean last = covered >= table.wanted() && settledWish < table.wanted();
+        settledWish = last ? table.wanted() : settledWish;
+        if (toSection.take(table.sealedBy(topology.groupNumbers()), table.sealVersion(), urgent || last)) {
+            toldWanted = table.wanted();
+            section.stream().filter(group -> group != node.group()).forEach(group -> node.send(horizon.leaders.node(group), table.whole()));
         }
-        boolean asking = late && node.timers().isDue(askAt[group]);
-        if (!asking && !owed.get(group)) {
-            return;
+        if (Sections.count(topology) > 1) {
+            tellHubs(section, urgent);
         }
-        Seal seal = new Seal(node.self(), term, sealed[node.group()], wantedHere, asking || sealed[group] == 0);
-        node.send(leaders.node(group), seal);
-        if (asking) {
-            askAt[group] = node.now() + askAgainMicros;
-            node.timers().wakeAt(askAt[group]);
-            // The leader may have changed. Any replica passes a seal on to the one that it follows.
-            node.send(
-                    node.topology().node(group, asked[group]++ % node.topology().replicas()), seal);
+    }
+
+    private void tellHubs(List<Integer> section, boolean urgent) {
+        long covered = table.coveredBy(section);
+        boolean worded = covered > sectionCovered && table.wanted() > sectionCovered;
+        long seals = section.stream().mapToLong(table::sealed).sum();
+        if (toHubs.take(table.sealedBy(section), seals, urgent || worded)) {
+            sectionCovered = covered;
+            Bulletin rows = table.rowsOf(section);
+            for (int other = 0; other < Sections.count(node.topology()); other++) {
+                int group = Sections.hubOf(Sections.groupsOf(other, node.topology()), table);
+                if (group != node.group()) {
+                    node.send(horizon.leaders.node(group), rows);
+                }
+            }
         }
     }
 }

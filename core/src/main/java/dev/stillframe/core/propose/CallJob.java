@@ -60,19 +60,9 @@ final class CallJob implements Job {
         }
     }
 
-    Request request() {
-        return request;
-    }
 
-    /** Starts the reads that it asks for, and returns whether there were any. It changes nothing and tells no one. */
-    boolean startReads(Cut rehearsal) {
-        try {
-            return findReceipt(rehearsal) == null && trial.startReads(rehearsal, taskMaker(argument(rehearsal)));
-        } catch (Refusal e) {
-            // The next block finds the same, and may say so.
-            return false;
-        }
-    }
+
+
 
     private boolean advance(Cut cut) throws Refusal {
         // The receipt comes first. Until it is known to be missing, a refusal could deny what an earlier copy did.
@@ -95,9 +85,7 @@ final class CallJob implements Job {
         }
         byte[] encoded = argument(cut);
         Trial.Ready ready = trial.attempt(cut, taskMaker(encoded));
-        if (trial.hasCalledReads()) {
-            leading.earlyReads().expect(request);
-        }
+        
         if (ready == null) {
             return false;
         }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.propose;
 
+import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.frame.Hold;
@@ -19,11 +20,11 @@ record Leading(
         Chains chains,
         Tokens tokens,
         Seals seals,
-        Hold hold,
+        Hold hold, Frames frames,
         LongRuns longRuns,
         Courier courier,
         Acknowledgements acknowledgements,
         RecentWrites recentWrites,
-        EarlyReads earlyReads,
+        
         Backlog backlog,
         Replies replies) {}

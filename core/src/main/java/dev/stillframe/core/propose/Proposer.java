@@ -1,5 +1,8 @@
 package dev.stillframe.core.propose;
 
+import dev.stillframe.core.frame.Horizon;
+import dev.stillframe.core.frame.Frames;
+import dev.stillframe.core.frame.Ask;
 import dev.stillframe.core.block.BlockRun;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
@@ -9,9 +12,7 @@ import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.consensus.Raft;
 import dev.stillframe.core.frame.Hold;
 import dev.stillframe.core.frame.Leaders;
-import dev.stillframe.core.frame.Seal;
 import dev.stillframe.core.frame.Seals;
-import dev.stillframe.core.frame.Silences;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Ledger;
@@ -58,13 +59,13 @@ public final class Proposer {
             Node node, Ledger ledger, Raft raft, Catalogs catalogs, Chains chains, Tokens tokens, Leaders leaders) {}
 
     /** {@code proposed} takes each block once it is in the log. */
-    public Proposer(Parts parts, Silences inherited, Consumer<BlockRun.Finished> proposed) {
+    public Proposer(Parts parts, Horizon horizon, Frames frames, Consumer<BlockRun.Finished> proposed) {
         this.node = parts.node();
         this.ledger = parts.ledger();
         this.raft = parts.raft();
         this.proposed = proposed;
-        Seals seals = new Seals(node, parts.leaders(), raft.term());
-        this.hold = new Hold(node, seals, inherited);
+        Seals seals = new Seals(node, horizon, ledger.certified().stamp());
+        this.hold = seals.hold();
         this.leading = new Leading(
                 node,
                 raft.term(),
@@ -72,13 +73,12 @@ public final class Proposer {
                 parts.catalogs(),
                 parts.chains(),
                 parts.tokens(),
-                seals,
-                hold,
+                seals, hold, frames,
                 new LongRuns(node, raft),
                 new Courier(node, ledger, parts.leaders()),
                 new Acknowledgements(node, parts.leaders()),
                 new RecentWrites(),
-                new EarlyReads(),
+                
                 new Backlog(node.settings(), node.memory()),
                 new Replies(node, parts.leaders(), raft.term()));
         this.mail = new Mail(leading, parts.leaders(), job -> {
@@ -118,12 +118,8 @@ public final class Proposer {
         leading.backlog().add(bytes);
         jobs.add(
                 switch (forward.command()) {
-                    case Command.Call call -> {
-                        CallJob job = new CallJob(leading, ticket, call.request());
-                        leading.earlyReads().arrived(job);
-                        yield job;
-                    }
-                    case Command.Install install -> new DeployJob(leading, ticket, install.release(), install.jar());
+                    case Command.Call call -> new CallJob(leading, ticket, call.request());
+case Command.Install install -> new DeployJob(leading, ticket, install.release(), install.jar());
                     case Command.Activate activate -> new DeployJob(leading, ticket, activate.release(), null);
                     case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
                     case Command.Messages messages -> mail.jobFor(ticket, messages.triage());
@@ -140,17 +136,9 @@ public final class Proposer {
         return mail;
     }
 
-    public void receive(Seal seal) {
-        leading.seals().receive(seal);
-    }
+public void receive(Ask ask) { leading.seals().receive(ask); }
 
-    /** Starts the reads of the updates that have just arrived. */
-    public void startReads() {
-        if (leading.earlyReads().isDue()) {
-            Catalog catalog = leading.catalogs().of(ledger.tip().state());
-            leading.earlyReads().start(new Cut(leading, tick(), Objects.requireNonNullElse(catalog, Catalog.EMPTY)));
-        }
-    }
+
 
     /** Cuts a block if one is due. */
     public void cut() {
@@ -167,9 +155,9 @@ public final class Proposer {
     /** Acts on what has been certified and sealed, and says when the next block may be due. */
     public void settle() {
         long ownSeal = ledger.certified().stamp();
-        leading.seals().turn(ownSeal);
-        hold.turn();
-        leading.replies().turn(hold, ownSeal);
+        hold.turn(ownSeal);
+leading.replies().turn(hold, ownSeal);
+leading.seals().turn();
         leading.acknowledgements().turn(ownSeal);
         leading.courier().turn();
         boolean busy = !jobs.isEmpty()
@@ -179,10 +167,7 @@ public final class Proposer {
         node.timers().wakeIn(period - node.clock().now() % period);
     }
 
-    /** Whether nobody has asked for a seal of late, so that its blocks only mark time. */
-    public boolean isIdle() {
-        return leading.seals().wanted() < ledger.certified().stamp() - Seals.IDLE_MICROS;
-    }
+
 
     public void abdicate() {
         leading.backlog().close();

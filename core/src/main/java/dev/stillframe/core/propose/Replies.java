@@ -133,14 +133,8 @@ public final class Replies {
         while (!barriers.isEmpty() && barriers.element().stamp() <= ownSeal) {
             release(barriers.remove());
         }
-        while (!held.isEmpty() && hold.releases(held.element().stamp())) {
-            node.counters()
-                    .add(
-                            Counter.HOLDS_BY_CLOCK,
-                            hold.trustsClocksFor(held.element().stamp()) ? 1 : 0);
-            node.counters()
-                    .add(Counter.HELD_MICROS, hold.heldMicros(held.element().stamp()));
-            release(held.remove());
+        while (!held.isEmpty() && hold.release(held.element().stamp())) {
+release(held.remove());
         }
     }
 

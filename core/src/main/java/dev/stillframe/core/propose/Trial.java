@@ -1,5 +1,6 @@
 package dev.stillframe.core.propose;
 
+import dev.stillframe.core.frame.Verdict;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.block.Answers;
 import dev.stillframe.core.block.Execution;
@@ -107,9 +108,7 @@ final class Trial implements Answers {
         return conflicts > 0;
     }
 
-    boolean hasCalledReads() {
-        return current != null;
-    }
+
 
     long heldBytes() {
         return current == null ? 0 : current.heldBytes;
@@ -119,23 +118,7 @@ final class Trial implements Answers {
         return current == null ? Long.MAX_VALUE : current.frame;
     }
 
-    /** Begins the first try on the state of the last block, and returns whether the update asked for any reads. */
-    boolean startReads(Cut rehearsal, Task.Maker maker) throws Refusal {
-        if (current != null || rehearsal.stamp() <= after) {
-            return false;
-        }
-        Task task = maker.make(rehearsal.run().catalog());
-        Execution execution = rehearsal
-                .run()
-                .execute(task, rehearsal.stamp(), this, leading.longRuns().shortLimits());
-        if (execution.result() != null) {
-            return false;
-        }
-        reads = execution.transaction().reads();
-        Try attempt = begin(firstFrame(), rehearsal.stamp());
-        missing.forEach(question -> ask(attempt, task, question));
-        return true;
-    }
+
 
     /** Makes the update ready for this block, or returns null if it must wait for a later one. */
     @Nullable
@@ -209,7 +192,8 @@ final class Trial implements Answers {
             return unlessClaimed(cut, execution, time, null);
         }
         reads = execution.transaction().reads();
-        Try attempt = current != null ? current : begin(firstFrame(), time);
+        // This block is sealed after the update has arrived, so order at its stamp means that the reads are fresh.
+Try attempt = current != null ? current : begin(cut.stamp(), time);
         if (hasChanged(reads, attempt)) {
             restart(cut);
             return run(cut, maker);
@@ -218,12 +202,22 @@ final class Trial implements Answers {
             missing.forEach(question -> ask(attempt, task, question));
             return null;
         }
-        return cut.stamp() <= attempt.frame || cut.stamp() < attempt.time
-                ? null
-                : unlessClaimed(cut, execution, time, readFrame(attempt, task, execution));
-    }
+        if (cut.stamp() <= attempt.frame || cut.stamp() < attempt.time) { return null; }
+ReadFrame at = readFrame(attempt, task, execution);
+return isInOrder(at, cut) ? unlessClaimed(cut, execution, time, at) : null;
+}
 
-    private @Nullable Ready unlessClaimed(Cut cut, Execution execution, long time, @Nullable ReadFrame at) {
+/** If it is not and never will be, this begins another try. */
+private boolean isInOrder(ReadFrame at, Cut cut) {
+Heights groups = new Heights(node.topology().groups());
+groups.addAll(at.heights());
+groups.add(node.group(), 0);
+Verdict verdict = leading.frames().orders(at.frame(), groups);
+if (verdict == Verdict.RUN) { begin(cut.stamp(), cut.stamp()); } else if (verdict == Verdict.WAIT) { leading.frames().seek(at.frame(), groups); }
+return verdict == Verdict.STAND;
+}
+
+private @Nullable Ready unlessClaimed(Cut cut, Execution execution, long time, @Nullable ReadFrame at) {
         if (execution.result() instanceof Failure thrown) {
             return new Ready(execution, new Inputs(time, at, List.of(), thrown));
         }
@@ -244,16 +238,7 @@ final class Trial implements Answers {
                                 group -> group != node.group() && at.heights().next(group) != group));
     }
 
-    /**
-     * Every update acknowledged so far was held until this group had sealed it, so the last block's stamp is as good
-     * as a new one, and the other groups have likely sealed it already. If this group was not waited for, the clock
-     * covers it.
-     */
-    private long firstFrame() {
-        return Math.max(
-                Math.max(after, leading.hold().pastReleasesByClock()),
-                leading.ledger().tip().stamp());
-    }
+
 
     private void restart(Cut cut) {
         conflicts++;

@@ -1,5 +1,8 @@
 package dev.stillframe.core.read;
 
+import dev.stillframe.core.frame.Verdict;
+import dev.stillframe.core.frame.Choice;
+import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Consistency;
@@ -42,17 +45,18 @@ public final class LocalReads {
     }
 
     private final Node node;
-    private final Ledger ledger;
+    
     private final Chains chains;
     private final Submissions submissions;
     private final Tokens tokens;
     private final Proofs proofs;
-    final Breadth breadth;
+    final Frames frames;
+final Breadth breadth;
     final Voucher voucher;
 
-    public LocalReads(Node node, Ledger ledger, Chains chains, Submissions submissions, Tokens tokens, Proofs proofs) {
+    public LocalReads(Node node, Frames frames, Chains chains, Submissions submissions, Tokens tokens, Proofs proofs) {
         this.node = node;
-        this.ledger = ledger;
+        this.frames = frames;
         this.chains = chains;
         this.submissions = submissions;
         this.tokens = tokens;
@@ -74,61 +78,46 @@ public final class LocalReads {
     void run(Request request, long frame, int witness, long deadlineAt, Consumer<Response> done) {
         PaidRounds rounds = request.consistency() == Consistency.REPLICATED ? new PaidRounds(gate(deadlineAt)) : null;
         Run run = new Run(request, deadlineAt, rounds, done);
-        if (isFresh(request)) {
-            startAfterBarrier(node.group(), run, frame, witness, 0);
-        } else {
-            start(run, frame, witness, 0);
-        }
-    }
+        choose(run, frame, request.consistency() != Consistency.FRAME);
+}
 
-    private static boolean isFresh(Request request) {
-        return request.consistency() != Consistency.FRAME;
-    }
+private void choose(Run run, long token, boolean fresh) {
+Choice choice = frames.choose(token, fresh);
+follow(choice.begin(), run, choice, 0, () -> {});
+}
 
-    private void startAfterBarrier(int group, Run run, long oldest, int witness, int reruns) {
-        barrier(group, run.deadlineAt(), stamp -> start(run, Math.max(oldest, stamp), witness, reruns), run.done());
-    }
+private void follow(Verdict verdict, Run run, Choice choice, int reruns, Runnable stand) {
+switch (verdict) {
+case RUN -> start(run, choice, reruns);
+case STAND -> stand.run();
+case WAIT -> frames.await(choice, run.deadlineAt(), next -> follow(next, run, choice, reruns, stand));
+case REFUSE -> run.done().accept(choice.refusal());
+} }
 
-    private void start(Run run, long oldest, int witness, int reruns) {
-        Request request = run.request();
-        long frame = Math.max(oldest, ledger.oldest().stamp());
-        Terms terms = new Terms(frame, run.deadlineAt(), Trail.outside(request.caller()), Budget.of(node.limits()));
-        chains.start(
-                terms,
-                extrasOf(request, run.rounds()),
-                catalog -> Arguments.bind(request, catalog, node.limits(), node.group()),
-                chain -> {
-                    Failure failure = chain.failure();
-                    if (witness != NO_WITNESS && chain.heights().next(witness) == witness) {
-                        startAfterBarrier(witness, run, frame, NO_WITNESS, reruns);
-                    } else if (failure == null) {
-                        reply(request, chain, run.done());
-                    } else if (failure.wasThrown()) {
-                        run.done().accept(failure.at(out -> tokens.writeJson(chain.heights(), frame, out)));
-                    } else if (failure.code() == Code.NOT_FOUND && reruns == 0 && !isFresh(request)) {
-                        // The frame may be from just before an acknowledged deployment. A fresh one is not.
-                        startAfterBarrier(node.group(), run, frame, witness, 1);
-                    } else if (failure.code() == Code.UNAVAILABLE
-                            && run.mayRerun(reruns)
-                            && node.now() < run.deadlineAt()
-                            && recentFrame() > frame) {
-                        start(run, recentFrame(), witness, reruns + 1);
-                    } else if (failure.code() == Code.DEADLINE) {
-                        String why = failure.message() + " (" + request.describeDeadline(node.limits()) + ")";
-                        run.done().accept(new Failure(Code.DEADLINE, why));
-                    } else {
-                        run.done().accept(failure);
-                    }
-                });
-    }
+private void start(Run run, Choice choice, int reruns) {
+Request request = run.request();
+Terms terms = new Terms(choice.frame(), run.deadlineAt(), Trail.outside(request.caller()), Budget.of(node.limits()));
+chains.start(terms, extrasOf(request, run.rounds()), catalog -> Arguments.bind(request, catalog, node.limits(), node.group()), chain -> {
+Failure failure = chain.failure();
+if (failure == null || failure.wasThrown()) {
+follow(choice.judge(chain.heights()), run, choice, reruns, () -> conclude(run, chain));
+} else if (failure.code() == Code.NOT_FOUND && !choice.isFresh()) {
+// The frame may be from just before an acknowledged deployment. A fresh one is not.
+choose(run, choice.frame(), true);
+} else if (failure.code() == Code.UNAVAILABLE && run.mayRerun(reruns) && node.now() < run.deadlineAt() && choice.moveOn()) {
+start(run, choice, reruns + 1);
+} else if (failure.code() == Code.DEADLINE) {
+String why = failure.message() + " (" + request.describeDeadline(node.limits()) + ")";
+run.done().accept(new Failure(Code.DEADLINE, why));
+} else { run.done().accept(failure); } });
+}
 
-    /** One that every group still keeps. This group's last stamp is not, if it is between leaders. */
-    private long recentFrame() {
-        long ageMicros = Math.min(Seals.IDLE_MICROS, node.limits().micros(Limit.SNAPSHOT_WINDOW_MS) / 2);
-        return Math.max(ledger.certified().stamp(), node.clock().now() - ageMicros);
-    }
+private void conclude(Run run, Chain chain) {
+Failure failure = chain.failure();
+if (failure == null) { reply(run.request(), chain, run.done()); } else { run.done().accept(failure.at(out -> tokens.writeJson(chain.heights(), chain.terms().frame(), out))); }
+}
 
-    private static Extras extrasOf(Request request, @Nullable PaidRounds rounds) {
+private static Extras extrasOf(Request request, @Nullable PaidRounds rounds) {
         if (rounds != null) {
             return new Extras(request.trace(), request.proof(), rounds.nextRun(), false);
         }

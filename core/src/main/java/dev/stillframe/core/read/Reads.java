@@ -24,12 +24,6 @@ public final class Reads {
     private static final long OWN_SEAL_MICROS = 30_000;
     private static final long TRAILING_MICROS = 500_000;
 
-    /** Reads at one frame share rows and fetches, so a busy node moves on to a new frame only this often. */
-    private static final long BUSY_FRAME_MICROS = 20_000;
-
-    /** On a grid a read lasts longer, and changes reach a cache by way of a corner. */
-    private static final long GRID_FRAME_MICROS = 100_000;
-
     private final Node node;
     private final Ledger ledger;
     private final Horizon horizon;
@@ -197,13 +191,8 @@ public final class Reads {
         if (!serving.getAsBoolean()) {
             return -1;
         }
-        if (!node.load().isPaced()) {
-            return horizon.frame(reading.oldest);
-        }
-        return node.settings().hasGrid()
-                ? horizon.frame(reading.oldest, GRID_FRAME_MICROS, GRID_FRAME_MICROS)
-                : horizon.frame(reading.oldest, BUSY_FRAME_MICROS, 0);
-    }
+        return local.frames.isPrompt() ? Math.max(local.frames.stable(), reading.oldest) : -1;
+}
 
     /** Whether this replica is likely to serve a frame promptly. */
     private boolean isFit(long frame) {
@@ -246,7 +235,7 @@ public final class Reads {
         reading.frame = frame;
         reading.reviewIn(reading.handBack == null ? OWN_SEAL_MICROS : Relays.PATIENCE_MICROS / 2, node);
         long offset = node.clock().offset();
-        local.run(reading.request, frame, reading.witness, reading.deadlineAt, response -> {
+        local.run(reading.request, reading.oldest, reading.witness, reading.deadlineAt, response -> {
             admission.ended();
             if (node.clock().offset() - offset <= node.limits().micros(Limit.BLOCK_INTERVAL_MS)) {
                 answer(reading, response);

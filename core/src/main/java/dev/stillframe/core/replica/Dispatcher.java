@@ -1,5 +1,7 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.frame.Confirmation;
+import dev.stillframe.core.frame.Ask;
 import dev.stillframe.core.certify.Pulse;
 import dev.stillframe.core.certify.Report;
 import dev.stillframe.core.cluster.Topology;
@@ -11,7 +13,6 @@ import dev.stillframe.core.fetch.Fetch;
 import dev.stillframe.core.fetch.Follow;
 import dev.stillframe.core.fetch.Move;
 import dev.stillframe.core.fetch.Moved;
-import dev.stillframe.core.frame.Seal;
 import dev.stillframe.core.link.Bypass;
 import dev.stillframe.core.link.Hop;
 import dev.stillframe.core.link.Ping;
@@ -68,9 +69,11 @@ final class Dispatcher {
         switch (tag) {
             case RAFT -> replication.raft.receive(topology.replicaOf(from), in);
             case TRANSFER -> replication.applier.transfer().receive(topology.replicaOf(from), in);
-            case PULSE -> replication.reporter.receive(Pulse.read(in, topology));
-            case REPORT -> replication.receive(from, Report.read(in, topology));
-            case SEAL -> replication.receive(from, Seal.read(in, topology));
+            case PULSE -> replication.reporter.receive(Pulse.read(in));
+            case REPORT -> replication.receive(from, Report.read(in));
+            case BULLETIN -> replication.horizon.merge(in);
+case ASK -> replication.receive(from, Ask.read(in, topology));
+case CONFIRMATION -> protocols.frames.receive(from, Confirmation.read(in));
             case FOLLOW -> protocols.rowServer.follow(from, Follow.read(in));
             case FETCH -> protocols.rowServer.fetch(from, Fetch.read(in));
             case COPY -> protocols.rowServer.copy(from, Copy.read(in));

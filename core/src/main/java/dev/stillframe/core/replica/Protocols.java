@@ -52,19 +52,11 @@ final class Protocols {
                 node.host()::monotonicMicros,
                 node.host().serviceLog());
         this.submissions = new Submissions(node, replication.leaders, replication.horizon, source::steadyReplica);
-        this.frames = new Frames(
-                node,
-                replication.horizon,
-                (deadlineAt, done) -> submissions.submit(
-                        node.group(),
-                        new Command.Barrier(),
-                        0,
-                        deadlineAt,
-                        (response, stamp) -> done.accept(response instanceof Answer ? stamp : -1)));
-        this.updates = new Updates(node, ledger, replication.catalogs, replication.horizon, tokens, submissions);
-        this.pins = new Pins(node, ledger, replication::isServing);
+        this.frames = replication.frames;
+this.updates = new Updates(node, ledger, replication.catalogs, frames, tokens, submissions);
+        this.pins = new Pins(node, ledger, frames, replication::isServing);
         this.proofs = new Proofs(node, ledger, tokens, replication::isServing);
-        LocalReads local = new LocalReads(node, ledger, chains, submissions, tokens, proofs);
+        LocalReads local = new LocalReads(node, frames, chains, submissions, tokens, proofs);
         this.rowServer = new RowServer(node, ledger, replication.horizon, chains, local::gate, replication::isServing);
         this.pool = new Pool(node, replication.leaders);
         this.reads = new Reads(node, ledger, replication.horizon, tokens, local, pool, replication::isServing);

@@ -1,5 +1,7 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.frame.Frames;
+import dev.stillframe.core.frame.Ask;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.certify.Certifier;
 import dev.stillframe.core.certify.Report;
@@ -9,7 +11,6 @@ import dev.stillframe.core.checkpoint.Checkpoints;
 import dev.stillframe.core.consensus.Raft;
 import dev.stillframe.core.frame.Horizon;
 import dev.stillframe.core.frame.Leaders;
-import dev.stillframe.core.frame.Seal;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Ledger;
@@ -34,6 +35,7 @@ final class Replication implements Raft.Events {
     final Catalogs catalogs;
     final Leaders leaders;
     final Horizon horizon;
+final Frames frames;
     final Raft raft;
     final Applier applier;
     final Reporter reporter;
@@ -55,8 +57,9 @@ final class Replication implements Raft.Events {
         this.ledger = new Ledger(node.settings(), base);
         this.catalogs = new Catalogs(node, ledger);
         this.leaders = new Leaders(node.topology());
-        this.horizon = new Horizon(node);
-        this.reporter = new Reporter(node, ledger, leaders, horizon);
+        this.horizon = new Horizon(node, leaders);
+this.frames = new Frames(node, horizon);
+        this.reporter = new Reporter(node, ledger, horizon);
         this.replies = new Replies(node, leaders, -1);
         this.raft = Raft.open(node.settings(), node.host(), Applier.positionOf(base), this);
         this.applier = new Applier(node, ledger, catalogs, checkpoints, raft, reporter::rebuilt);
@@ -85,16 +88,8 @@ final class Replication implements Raft.Events {
         }
     }
 
-    void receive(int from, Seal seal) {
-        if (proposer != null) {
-            proposer.receive(seal);
-            return;
-        }
-        leaders.learn(seal.leader(), seal.term());
-        if (from == seal.leader() && raft.leader() >= 0 && !raft.isLeader()) {
-            node.send(node.sibling(raft.leader()), seal);
-        }
-    }
+void receive(int from, Ask ask) {
+if (proposer != null) { proposer.receive(ask); } else if (from == ask.asker() && raft.leader() >= 0 && !raft.isLeader()) { horizon.forward(ask, node.sibling(raft.leader())); } }
 
     void receive(Route route, Forward forward) {
         if (certifier == null || forward.term() != ledTerm) {
@@ -118,14 +113,12 @@ final class Replication implements Raft.Events {
                 && clockSearch.settle(ledger.tip().header())) {
             proposer = new Proposer(
                     new Proposer.Parts(node, ledger, raft, catalogs, chains, tokens, leaders),
-                    horizon.silences(),
+                    horizon, frames,
                     applier::append);
             replies = proposer.replies();
             early.drainTo(this::receive);
         }
-        if (proposer != null) {
-            proposer.startReads();
-        }
+        
     }
 
     /** The second half: proposes, replicates, and tells the others. */
@@ -148,15 +141,12 @@ final class Replication implements Raft.Events {
         }
         if (proposer != null) {
             proposer.settle();
-            horizon.hear(proposer.hold().silences());
+            
         }
         if (certifier != null) {
-            certifier.pulse(
-                    proposer == null ? 0 : proposer.hold().stable(),
-                    proposer != null,
-                    proposer != null && proposer.isIdle());
-        } else if (raft.leader() >= 0) {
-            reporter.report(node.sibling(raft.leader()), raft.term(), raft.lastIndex());
+            certifier.pulse(proposer != null);
+} else if (raft.leader() >= 0) {
+            reporter.report(node.sibling(raft.leader()), raft.term(), raft.lastIndex(), raft.joined());
         }
         clockSearch.ask(raft.isLeader());
     }
@@ -187,12 +177,13 @@ final class Replication implements Raft.Events {
                 proposer.abdicate();
             }
             certifier = null;
-            proposer = null;
+proposer = null;
+horizon.stopLeading();
             early.drainTo(replies::redirect);
         }
         if (certifier == null && raft.isLeader()) {
             ledTerm = raft.term();
-            certifier = new Certifier(node, ledger, leaders, horizon, ledTerm);
+            certifier = new Certifier(node, ledger, horizon, ledTerm);
             node.counters().increment(Counter.ELECTIONS_WON);
             LOG.info("leads term {}", ledTerm);
         }

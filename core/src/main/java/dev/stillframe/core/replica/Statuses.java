@@ -79,12 +79,12 @@ final class Statuses {
     }
 
     static boolean isReady(Replication replication) {
-        long frame = replication.horizon.frame(0);
+        
         return replication.isServing()
                 && replication.horizon.isInTouch()
-                && frame >= 0
-                && replication.ledger.hasSealed(replication.horizon.stable() - Seals.IDLE_MICROS)
-                && replication.horizon.stable() > 0
+                && replication.frames.isPrompt()
+                && replication.ledger.hasSealed(replication.frames.stable() - Seals.IDLE_MICROS)
+                
                 && replication.catalogs.of(replication.ledger.tip().state()) != null;
     }
 
@@ -93,7 +93,8 @@ final class Statuses {
         Ledger ledger = replication.ledger;
         Map<String, Long> gauges = new LinkedHashMap<>();
         gauges.put("open_reads", (long) protocols.reads.count());
-        gauges.put("open_updates", (long) protocols.updates.count());
+        gauges.put("reads_awaiting_frames", (long) protocols.frames.count());
+gauges.put("open_updates", (long) protocols.updates.count());
         gauges.put("busy_percent", (long) node.load().busyPercent());
         gauges.put("pool_runners", (long) protocols.pool.runners());
         gauges.put("chains", (long) protocols.chains.count());
@@ -131,8 +132,7 @@ final class Statuses {
             proposer.hold()
                     .silentGroups()
                     .forEach(group -> warnings.add("it does not hear " + Topology.groupName(group)
-                            + ", so the order of updates between the two rests on their clocks ("
-                            + node.limits().describe(Limit.CLOCK_MARGIN_MS) + ")"));
+                            + ", so replies do not wait for it, and reads that touch both may be refused"));
             proposer.warnings().forEach(warnings::add);
             leftovers(replication.ledger.tip().state()).distinct().forEach(warnings::add);
         }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.submit;
 
+import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Refusal;
@@ -7,7 +8,6 @@ import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.catalog.Shard;
-import dev.stillframe.core.frame.Horizon;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
@@ -33,17 +33,17 @@ public final class Updates {
     private final Node node;
     private final Ledger ledger;
     private final Catalogs catalogs;
-    private final Horizon horizon;
+    private final Frames frames;
     private final Tokens tokens;
     private final Submissions submissions;
     private final List<Unplaced> unplaced = new ArrayList<>();
 
     public Updates(
-            Node node, Ledger ledger, Catalogs catalogs, Horizon horizon, Tokens tokens, Submissions submissions) {
+            Node node, Ledger ledger, Catalogs catalogs, Frames frames, Tokens tokens, Submissions submissions) {
         this.node = node;
         this.ledger = ledger;
         this.catalogs = catalogs;
-        this.horizon = horizon;
+        this.frames = frames;
         this.tokens = tokens;
         this.submissions = submissions;
     }
@@ -95,9 +95,8 @@ public final class Updates {
                     update.deadlineAt(),
                     (response, _) -> update.done().accept(response));
         } catch (Refusal e) {
-            long frame = horizon.frame(update.after());
-            boolean current = horizon.isInTouch()
-                    && frame >= 0
+            long frame = Math.max(frames.stable(), update.after());
+            boolean current = frames.isPrompt()
                     && ledger.hasSealed(frame)
                     && catalogs.of(ledger.tip().state()) != null;
             if (current || e.failure().code() == Code.OVERLOADED) {
