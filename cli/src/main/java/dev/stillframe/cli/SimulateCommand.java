@@ -73,7 +73,7 @@ final class SimulateCommand implements Callable<Integer> {
             coverage.counts().forEach((name, count) -> print("%,15d %s", count, name));
         }
         print(
-                "%d seeds from %d in %.1f s: %d failed. Cases excused by the assumption about clocks: %d.",
+                "%d seeds from %d in %.1f s: %d failed. Stale reads excused by a suspension: %d.",
                 ran, from, (System.nanoTime() - startNanos) / 1e9, failed, excused);
         return failed == 0 ? 0 : 1;
     }

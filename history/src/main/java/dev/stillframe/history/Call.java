@@ -21,9 +21,7 @@ public record Call(
         String consistency,
         long deadlineMicros) {
 
-    public String nodeGroup() {
-        return node.substring(0, node.indexOf('-'));
-    }
+
 
     /** Whether it must see every update that was acknowledged before it was sent. */
     public boolean isFresh() {

@@ -18,9 +18,6 @@ public sealed interface Circumstance {
     /** A node was short of processor, so it could refuse its own clients' reads as overloaded, and reply a little late. */
     record Overwork(String node, long lateMicros, Span span) implements Circumstance {}
 
-    /**
-     * The one assumption about clocks failed: two groups could not hear each other, and one's cluster clock was more
-     * than the margin behind the other's.
-     */
-    record ClocksApart(String ahead, String behind, Span span) implements Circumstance {}
+    /** Some machine was suspended with all of its clocks stopped, and was given no sign of that when it woke. */
+record Suspension(Span span) implements Circumstance {}
 }

@@ -34,7 +34,13 @@ public final class Clocks {
         wallErrorMicros = errorMicros;
     }
 
-    void restartAt(long readingMicros) {
+    /** Takes back the time for which the machine was suspended. */
+void lose(long micros, boolean wallToo) {
+readingAtAnchorMicros -= micros + micros * driftPpm / MILLION - 1;
+wallErrorMicros -= wallToo ? micros : 0;
+}
+
+void restartAt(long readingMicros) {
         anchorMicros = timeline.nowMicros();
         readingAtAnchorMicros = readingMicros;
     }

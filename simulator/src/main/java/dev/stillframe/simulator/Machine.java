@@ -28,7 +28,8 @@ public final class Machine {
     private final Processor processor = new Processor();
     private final Clocks clocks;
     private @Nullable ReplicaProcess process;
-    private Traffic traffic = Traffic.NONE;
+    private Runnable onResume = () -> {};
+private Traffic traffic = Traffic.NONE;
 
     Machine(SimulatedCluster cluster, Settings settings, SplittableRandom random) {
         this.cluster = cluster;
@@ -141,9 +142,25 @@ public final class Machine {
         }
     }
 
-    public void resume() {
-        if (process != null && process.isPaused()) {
-            note("resumes");
+    /**
+ * Freezes the process and stops its monotonic clock, until it resumes.
+ *
+ * @param wallToo whether the wall clock stops as well, so that nothing on the machine shows what happened
+ */
+public void suspend(boolean wallToo, Runnable woken) {
+if (process != null && !process.isPaused()) {
+note(wallToo ? "is suspended with all of its clocks" : "is suspended");
+process.pause();
+long sinceMicros = cluster.timeline().nowMicros();
+onResume = () -> {
+clocks.lose(cluster.timeline().nowMicros() - sinceMicros, wallToo);
+woken.run();
+};
+} }
+
+public void resume() { if (process != null && process.isPaused()) { note("resumes");
+onResume.run();
+onResume = () -> {};
             process.resume();
         }
     }
@@ -196,7 +213,8 @@ public final class Machine {
         }
         note(how);
         cluster.observers().forEach(observer -> observer.stopping(this));
-        process.end();
+        onResume = () -> {};
+process.end();
         process = null;
         return true;
     }

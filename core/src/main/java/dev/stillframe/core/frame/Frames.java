@@ -135,7 +135,7 @@ public final class Frames {
             viewVersion = version;
             view = nextView();
         }
-        promptUntil = view.stable() == 0 || view.anchor() == Anchors.Bound.NONE
+        promptUntil = view.stable() == 0 
                 ? Long.MIN_VALUE
                 : Math.max(horizon.inTouchUntil(), inquiries.answeredAt() + PROMPT_MICROS);
         if (node.settings().isReader() || horizon.isListenedTo() || node.now() - demandAt < DEMAND_MICROS) {

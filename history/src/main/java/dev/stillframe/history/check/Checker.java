@@ -19,7 +19,7 @@ public final class Checker {
         Cells cells = new Replay(history.setup(), logs, mail, verdict).run();
         List<Execution> executions = new UpdateRules(history, tokens, verdict).match(logs);
         new ReadRules(history.setup(), logs, cells, tokens, verdict).check(history.operations());
-        new RealTimeRules(history, verdict).check(executions);
+        new RealTimeRules(history, tokens, verdict).check(executions);
         new FailureRules(history, tokens, mail, verdict).check();
         return verdict;
     }

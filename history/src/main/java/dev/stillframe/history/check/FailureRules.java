@@ -63,7 +63,7 @@ final class FailureRules {
     private void checkCode(Operation operation) {
         Call call = operation.call();
         Set<String> earned = Refusals.of(call.cell(), call.argument(), setup);
-        if (!(operation.reply() instanceof Reply.Failed(String code, String _))) {
+        if (!(operation.reply() instanceof Reply.Failed(String code, String _, Reply.Position _))) {
             if (tokens.isForged(call)) {
                 verdict.broke(Rule.TOKEN_IS_HONOURED, operation + " had a forged token");
             } else if (!earned.isEmpty()) {

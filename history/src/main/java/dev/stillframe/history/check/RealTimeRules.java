@@ -1,98 +1,141 @@
 package dev.stillframe.history.check;
 
-import dev.stillframe.history.Circumstance.ClocksApart;
+import dev.stillframe.history.Circumstance.Suspension;
+import dev.stillframe.history.Frame;
 import dev.stillframe.history.History;
 import dev.stillframe.history.Operation;
 import dev.stillframe.history.Reply;
-import dev.stillframe.history.Span;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The three clauses that tie stamps to real time. They are the only ones that the assumption about clocks can excuse,
- * and only between the group that acknowledged an update and another that then chose too early a stamp.
+ * The clauses that tie frames to real time. Two groups may stamp updates in the wrong order, so these rules are about what
+ * is seen. Whoever has seen an update knows that the time of its sending has passed, and must be shown all that was
+ * acknowledged before then. A token carries that knowledge from one call to the next.
  */
 final class RealTimeRules {
+    private static final long NOTHING = Long.MIN_VALUE;
+
     private final History history;
-    private final List<ClocksApart> clocksApart;
-    private final Verdict verdict;
-
+    private final Tokens tokens;
+private final Verdict verdict;
     /** For each group, the latest update that it had acknowledged by each time. */
-    private final Map<String, NavigableMap<Long, Execution>> acknowledged = new TreeMap<>();
+    private final Map<String, NavigableMap<Long, Execution>> acknowledged = new HashMap<>();
+    /** For each group and stamp, the last time at which one of its updates up to that stamp was sent. */
+    private final Map<String, NavigableMap<Long, Long>> sent = new HashMap<>();
+    /** For each token, what its holders had seen, by the time at which they got it. */
+    private final Map<String, NavigableMap<Long, Long>> carried = new HashMap<>();
 
-    /** A stamp that a group chose for a call, at some moment of a span. */
-    private record Choice(Object call, String group, long stamp, Span span) {}
-
-    RealTimeRules(History history, Verdict verdict) {
+    RealTimeRules(History history, Tokens tokens, Verdict verdict) { this.tokens = tokens;
         this.history = history;
         this.verdict = verdict;
-        clocksApart = history.circumstances(ClocksApart.class);
     }
 
+    /** {@code executions} are in the order of their stamps. */
     void check(List<Execution> executions) {
+        executions.forEach(update -> raise(sent, update.block().group(), update.block().stamp(), update.span().fromMicros()));
         executions.stream()
                 .sorted(Comparator.comparingLong(Execution::acknowledgedMicros))
                 .forEach(this::acknowledge);
-        for (Execution update : executions) {
-            var reads = update.entry().reads();
-            long stamp = reads == null ? update.block().stamp() : reads.stamp();
-            Choice choice = new Choice(update, update.block().group(), stamp, update.span());
-            require(Rule.REAL_TIME_ORDER, choice, acknowledged.keySet(), 0);
+        executions.forEach(this::checkUpdate);
+        history.operations().stream()
+                .sorted(Comparator.comparingLong(operation -> operation.span().toMicros()))
+                .forEach(this::checkCall);
+    }
+
+    /** An update sees its own group and those that it reads, as a fresh read would. */
+    private void checkUpdate(Execution update) {
+        Frame reads = update.entry().reads();
+        Set<String> groups = new HashSet<>(Set.of(update.block().group()));
+        long stamp = update.block().stamp();
+        long known = update.span().fromMicros();
+        if (reads != null) {
+            groups.addAll(reads.heights().keySet());
+            stamp = reads.stamp();
+            known = Math.max(known, lastSent(reads.heights().keySet(), stamp));
         }
-        for (Operation read : history.operations()) {
-            if (!read.call().argument().updates() && read.reply() instanceof Reply.Answered answer) {
-                Choice choice =
-                        new Choice(read, read.call().nodeGroup(), answer.frame().stamp(), read.span());
-                Set<String> groups = answer.frame().heights().keySet();
-                if (read.call().isFresh()) {
-                    require(Rule.FRESH_IS_FRESH, choice, groups, 0);
-                } else {
-                    require(
-                            Rule.STALENESS_LIMIT,
-                            choice,
-                            groups,
-                            history.setup().stalenessMicros());
-                }
-            }
+        report(Rule.REAL_TIME_ORDER, update, missed(groups, stamp, known));
+    }
+
+    private void checkCall(Operation operation) {
+        Reply.Position position = operation.reply().position();
+        if (position == null) {
+            return;
         }
+        Set<String> groups = position.frame().heights().keySet();
+        long stamp = position.frame().stamp();
+        long sentMicros = operation.span().fromMicros();
+        // A retried update gets its first reply again, whose token does not replace a later one.
+String token = tokens.frameOf(operation.call()) <= stamp ? operation.call().token() : null;
+long known = Math.max(lastSent(groups, stamp), upTo(carried, token, sentMicros));
+        raise(carried, position.token(), operation.span().toMicros(), known);
+        if (operation.call().argument().updates()) {
+            return;
+        }
+        report(Rule.REAL_TIME_ORDER, operation, missed(groups, stamp, known));
+        if (operation.call().isFresh()) {
+            report(Rule.FRESH_IS_FRESH, operation, missed(groups, stamp, sentMicros));
+            return;
+        }
+        String stale = missed(groups, stamp, sentMicros - history.setup().stalenessMicros());
+        if (stale != null && followsSuspension(operation)) {
+            verdict.excuse(Rule.STALENESS_LIMIT, operation + stale);
+        } else {
+            report(Rule.STALENESS_LIMIT, operation, stale);
+        }
+    }
+
+    /** The read may have been relayed, so any node counts. */
+    private boolean followsSuspension(Operation read) {
+        return history.circumstances(Suspension.class).stream()
+                .anyMatch(suspension -> read.span().toMicros() >= suspension.span().toMicros()
+                        && read.span().fromMicros() <= suspension.span().toMicros() + history.setup().stalenessMicros());
     }
 
     private void acknowledge(Execution update) {
         var latest = acknowledged.computeIfAbsent(update.block().group(), _ -> new TreeMap<>());
-        if (latest.isEmpty()
-                || latest.lastEntry().getValue().block().stamp()
-                        < update.block().stamp()) {
+        if (latest.isEmpty() || latest.lastEntry().getValue().block().stamp() < update.block().stamp()) {
             latest.put(update.acknowledgedMicros(), update);
         }
     }
 
-    /** The stamp covers all that these groups acknowledged more than {@code slackMicros} before the call was sent. */
-    private void require(Rule rule, Choice choice, Set<String> groups, long slackMicros) {
+    private long lastSent(Set<String> groups, long stamp) {
+        return groups.stream().mapToLong(group -> upTo(sent, group, stamp)).max().orElse(NOTHING);
+    }
+
+    /** Names an update that these groups acknowledged before a time and stamped after a frame, if there is one. */
+    private @Nullable String missed(Set<String> groups, long stamp, long beforeMicros) {
         for (String group : groups) {
             var latest = acknowledged.get(group);
-            var earlier =
-                    latest == null ? null : latest.lowerEntry(choice.span().fromMicros() - slackMicros);
-            if (earlier == null || earlier.getValue().block().stamp() <= choice.stamp()) {
-                continue;
+            var earlier = latest == null ? null : latest.lowerEntry(beforeMicros);
+            if (earlier != null && earlier.getValue().block().stamp() > stamp) {
+                return "\n    misses " + earlier.getValue();
             }
-            String evidence = choice.call() + "\n    misses " + earlier.getValue();
-            if (clocksWereApart(group, choice)) {
-                verdict.excuse(rule, evidence);
-            } else {
-                verdict.broke(rule, evidence);
-            }
+        }
+        return null;
+    }
+
+    private void report(Rule rule, Object call, @Nullable String missed) {
+        if (missed != null) {
+            verdict.broke(rule, call + missed);
         }
     }
 
-    private boolean clocksWereApart(String ahead, Choice choice) {
-        return !ahead.equals(choice.group())
-                && clocksApart.stream()
-                        .anyMatch(apart -> apart.ahead().equals(ahead)
-                                && apart.behind().equals(choice.group())
-                                && apart.span().overlaps(choice.span()));
+    /** Extends a running maximum, whose keys come in rising order. */
+    private static void raise(Map<String, NavigableMap<Long, Long>> maxima, String name, long key, long value) {
+        long most = Math.max(value, upTo(maxima, name, key));
+        maxima.computeIfAbsent(name, _ -> new TreeMap<>()).put(key, most);
+    }
+
+    private static long upTo(Map<String, NavigableMap<Long, Long>> maxima, @Nullable String name, long key) {
+        var entry = maxima.containsKey(name) ? maxima.get(name).floorEntry(key) : null;
+        return entry == null ? NOTHING : entry.getValue();
     }
 }

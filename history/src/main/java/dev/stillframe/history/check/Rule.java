@@ -10,7 +10,7 @@ public enum Rule {
     HEIGHTS_MATCH_FRAME("P2", "an answer names its frame's height in each group that it touched"),
     READ_MATCHES_FRAME("P2", "a read's result is what the code computes in its frame"),
     CAUSE_BEFORE_EFFECT("P3", "a block is later than the tokens, messages and frames that it depends on"),
-    REAL_TIME_ORDER("P3", "an update is no earlier than those acknowledged before it was sent"),
+    REAL_TIME_ORDER("P3", "nobody sees an update without those acknowledged before it was sent"),
     NO_LOST_CONFLICT("P3", "what a chained update read in its own cell is unchanged since its frame"),
     TOKEN_IS_HONOURED("P4", "a read is no older than its token, and a forged token is refused"),
     FRESH_IS_FRESH("P4", "a fresh read sees every update acknowledged before it was sent"),

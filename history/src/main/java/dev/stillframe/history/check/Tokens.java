@@ -13,8 +13,8 @@ final class Tokens {
 
     Tokens(List<Operation> operations) {
         for (Operation operation : operations) {
-            if (operation.reply() instanceof Reply.Answered answer) {
-                frames.merge(answer.token(), answer.frame().stamp(), Math::max);
+            Reply.Position position = operation.reply().position();
+if (position != null) { frames.merge(position.token(), position.frame().stamp(), Math::max);
             }
         }
     }

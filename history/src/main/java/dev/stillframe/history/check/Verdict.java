@@ -13,7 +13,7 @@ public final class Verdict {
         return List.copyOf(violations);
     }
 
-    /** What would have been violations, had the assumption about clocks not failed between the groups concerned. */
+    /** What would have been violations, had no machine been suspended with all of its clocks stopped. */
     public List<Violation> excused() {
         return List.copyOf(excused);
     }

@@ -36,13 +36,12 @@ public enum Fault {
     WALL_CLOCK_JUMP,
     /** A group restarts unheard with its wall clocks far ahead, and then pulls every cluster clock along. */
     RETURN_FROM_THE_FUTURE,
-    CLOCK_DRIFT,
-    /** A group's clocks gain, by less than the margin or by more, while other groups hear it late or not at all. */
+    /** A group stays down for a while, and restarts unheard with wall clocks that say that no time has passed. */
+RETURN_FROM_THE_PAST,
+/** A machine, a group or any set of machines stops with its clocks, and may wake cut off from the rest. */
+SUSPENSION,
+CLOCK_DRIFT,
+    /** A group's clocks gain while other groups hear it late or not at all. */
     CLOCKS_APART,
-    REDEPLOY;
-
-    /** Whether it can set two groups' clocks further apart than the margin. */
-    boolean movesClocks() {
-        return this == WALL_CLOCK_JUMP || this == RETURN_FROM_THE_FUTURE || this == CLOCKS_APART;
-    }
+    REDEPLOY
 }

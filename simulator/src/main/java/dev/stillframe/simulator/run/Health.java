@@ -13,13 +13,10 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** Works out from the faults when each group kept its majority, when groups heard each other, and who was frozen. */
+/** Works out from the faults when each group kept its majority,  and who was frozen. */
 final class Health implements Observer {
     /** The time that a group gets to recover from a change, such as the loss of its leader. */
     private static final long SETTLE_MICROS = 1_000_000;
-
-    /** Groups that are delayed no more than this still hear each other. */
-    private static final long AUDIBLE_MICROS = 100_000;
 
     private static final long JOIN_POLL_MICROS = 50_000;
 
@@ -31,7 +28,7 @@ final class Health implements Observer {
     private final Spells<Calm> calms;
     private final Spells<String> freezes;
     private final List<List<Machine>> majorities = new ArrayList<>();
-    private final Spells<List<List<Machine>>> pairsInTouch;
+    
     private Consumer<Machine> onJoin = _ -> {};
 
     Health(SimulatedCluster cluster) {
@@ -39,7 +36,7 @@ final class Health implements Observer {
         joined = new boolean[cluster.topology().nodes()];
         calms = new Spells<>(cluster.timeline());
         freezes = new Spells<>(cluster.timeline());
-        pairsInTouch = new Spells<>(cluster.timeline());
+        
         for (int group = 0; group < cluster.topology().groups(); group++) {
             majorities.add(List.of());
         }
@@ -47,7 +44,7 @@ final class Health implements Observer {
         pollJoins();
         // A new cluster has nothing to recover from.
         calms.backdate(SETTLE_MICROS);
-        pairsInTouch.backdate(SETTLE_MICROS);
+        
     }
 
     void onJoin(Consumer<Machine> listener) {
@@ -75,21 +72,13 @@ final class Health implements Observer {
             now.add(calmOf(all));
         }
         calms.holdNow(now);
-        pairsInTouch.holdNow(majorities.stream()
-                .flatMap(one -> majorities.stream()
-                        .filter(other -> !one.isEmpty() && !other.isEmpty() && areLinked(one, other, AUDIBLE_MICROS))
-                        .map(other -> List.of(one, other)))
-                .toList());
         freezes.holdNow(cluster.machines().stream()
                 .filter(Machine::isPaused)
                 .map(Machine::name)
                 .toList());
     }
 
-    /** Whether both groups' majorities, and the links between them, have been in working order for a while. */
-    boolean hearEachOther(int group, int other) {
-        return pairsInTouch.hasLasted(List.of(majorities.get(group), majorities.get(other)), SETTLE_MICROS);
-    }
+
 
     /** Whether every replica is in working order, and has been for long enough that every call must succeed. */
     boolean isWhollyCalm() {
@@ -152,16 +141,12 @@ final class Health implements Observer {
     }
 
     private boolean areLinked(List<Machine> some, List<Machine> others) {
-        return areLinked(some, others, 0);
-    }
-
-    private boolean areLinked(List<Machine> some, List<Machine> others, long delayMicros) {
         Network network = cluster.network();
         for (Machine one : some) {
             for (Machine other : others) {
                 if (one.node() != other.node()
-                        && !(network.delivers(one.node(), other.node(), delayMicros)
-                                && network.delivers(other.node(), one.node(), delayMicros))) {
+                        && !(network.delivers(one.node(), other.node(), 0)
+                                && network.delivers(other.node(), one.node(), 0))) {
                     return false;
                 }
             }

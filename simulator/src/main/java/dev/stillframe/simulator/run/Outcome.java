@@ -7,7 +7,7 @@ import java.util.List;
  * How a seed's run ended.
  *
  * @param traceHash the same in every run of this seed on this code
- * @param excused the cases that only the assumption about clocks explains
+ * @param excused the stale reads that followed a suspension of which there was no sign
  */
 public record Outcome(
         long seed, Plan plan, long traceHash, List<Violation> violations, List<Violation> excused, Coverage coverage) {

@@ -1,5 +1,7 @@
 package dev.stillframe.simulator.run;
 
+import java.nio.charset.StandardCharsets;
+import java.util.function.Function;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Consistency;
 import dev.stillframe.core.call.Failure;
@@ -30,7 +32,10 @@ final class Recorder {
         this.cluster = cluster;
     }
 
-    void send(Machine machine, Call call, Consumer<Operation> done) {
+    /** {@code call} is given the name of the node. */
+void send(Machine machine, Function<String, Call> call, Consumer<Operation> done) { send(machine, call.apply(machine.name()), done); }
+
+void send(Machine machine, Call call, Consumer<Operation> done) {
         int id = calls++;
         long sentMicros = cluster.timeline().nowMicros();
         unanswered.put(id, call);
@@ -72,7 +77,7 @@ final class Recorder {
     private static Reply reply(Response response) {
         return switch (response) {
             case Answer answer -> Reply.Answered.parse(answer.json());
-            case Failure failure -> new Reply.Failed(failure.code().label(), failure.message());
+            case Failure failure -> new Reply.Failed(failure.code().label(), failure.message(), failure.position() == null ? null : Reply.Position.parse(failure.position().getBytes(StandardCharsets.UTF_8)));
         };
     }
 }

@@ -85,7 +85,7 @@ public final class Run {
         Map<String, Integer> placement = cluster.machine(0).replica().status().services();
         LogWatch logs = new LogWatch(cluster, violations::add);
         Health health = new Health(cluster);
-        ClockWatch clocks = new ClockWatch(cluster, health);
+        
         Nemesis nemesis = new Nemesis(cluster, plan, health, dice.split());
         Clients clients = new Clients(cluster, plan, placement, recorder, dice.split(), nemesis::acknowledged);
 
@@ -100,17 +100,14 @@ public final class Run {
         clients.audit();
         cluster.await("the last calls to end", () -> recorder.unanswered().isEmpty());
 
-        Verdict verdict = Checker.check(history(placement, logs, health, clocks));
+        Verdict verdict = Checker.check(history(placement, logs, health, nemesis));
         for (int waits = 0; awaitsOnlyMessages(verdict) && waits < MOST_DELIVERY_WAITS; waits++) {
             cluster.timeline().runFor(DELIVERY_WAIT_MICROS);
-            verdict = Checker.check(history(placement, logs, health, clocks));
+            verdict = Checker.check(history(placement, logs, health, nemesis));
         }
         violations.addAll(verdict.violations());
         excused.addAll(verdict.excused());
         excused.forEach(excuse -> coverage.add("excused_" + excuse.rule().name().toLowerCase(Locale.ROOT), 1));
-        coverage.add(
-                "excused_without_clock_faults",
-                plan.faults().stream().anyMatch(Fault::movesClocks) ? 0 : excused.size());
         cluster.machines().forEach(this::count);
         recorder.operations().forEach(this::count);
         coverage.add("simulated_ms", cluster.timeline().nowMicros() / 1000);
@@ -147,7 +144,7 @@ public final class Run {
         regulars.stop();
     }
 
-    private History history(Map<String, Integer> placement, LogWatch logs, Health health, ClockWatch clocks) {
+    private History history(Map<String, Integer> placement, LogWatch logs, Health health, Nemesis nemesis) {
         Map<String, String> groups = new TreeMap<>();
         placement.forEach((cell, group) -> groups.put(cell, Topology.groupName(group)));
         Limits limits = plan.limits();
@@ -159,7 +156,7 @@ public final class Run {
                 limits.micros(Limit.STALENESS_MS),
                 GRACE_MICROS);
         List<Circumstance> circumstances = new ArrayList<>(health.circumstances());
-        circumstances.addAll(clocks.circumstances());
+        circumstances.addAll(nemesis.circumstances());
         circumstances.addAll(overwork);
         return new History(setup, recorder.operations(), logs.blocks(), circumstances);
     }

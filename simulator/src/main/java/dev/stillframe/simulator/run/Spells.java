@@ -31,10 +31,7 @@ final class Spells<T> {
         facts.forEach(fact -> open.putIfAbsent(fact, timeline.nowMicros()));
     }
 
-    boolean hasLasted(T fact, long micros) {
-        Long fromMicros = open.get(fact);
-        return fromMicros != null && fromMicros + micros <= timeline.nowMicros();
-    }
+
 
     boolean haveAllLasted(long micros) {
         return open.values().stream().allMatch(fromMicros -> fromMicros + micros <= timeline.nowMicros());
