@@ -21,8 +21,6 @@ public record Call(
         String consistency,
         long deadlineMicros) {
 
-
-
     /** Whether it must see every update that was acknowledged before it was sent. */
     public boolean isFresh() {
         return !consistency.equals("frame");

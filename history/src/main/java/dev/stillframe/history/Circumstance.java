@@ -19,5 +19,5 @@ public sealed interface Circumstance {
     record Overwork(String node, long lateMicros, Span span) implements Circumstance {}
 
     /** Some machine was suspended with all of its clocks stopped, and was given no sign of that when it woke. */
-record Suspension(Span span) implements Circumstance {}
+    record Suspension(Span span) implements Circumstance {}
 }

@@ -14,16 +14,26 @@ public sealed interface Reply {
         /** Reads a JSON object that has the fields of an answer, or returns null if it has no token. */
         public static @Nullable Position parse(byte[] body) {
             JsonNode json = Json.parse(body);
-            return json.has("token") ? new Position(Frame.of(json), json.path("token").asText()) : null;
+            return json.has("token")
+                    ? new Position(Frame.of(json), json.path("token").asText())
+                    : null;
         }
     }
 
     /** @param reads the frame of an update's reads, if it called any */
-    record Answered(JsonNode result, Frame frame, String token, @Nullable Frame reads) implements Reply {
+    record Answered(
+            JsonNode result,
+            Frame frame,
+            String token,
+            @Nullable Frame reads) implements Reply {
         /** Reads the body of an answer with status 200. */
         public static Answered parse(byte[] body) {
             JsonNode json = Json.parse(body);
-            return new Answered(json.required("result"), Frame.of(json), json.required("token").asText(), Frame.ofReads(json));
+            return new Answered(
+                    json.required("result"),
+                    Frame.of(json),
+                    json.required("token").asText(),
+                    Frame.ofReads(json));
         }
 
         @Override

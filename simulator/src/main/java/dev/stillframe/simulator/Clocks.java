@@ -35,12 +35,12 @@ public final class Clocks {
     }
 
     /** Takes back the time for which the machine was suspended. */
-void lose(long micros, boolean wallToo) {
-readingAtAnchorMicros -= micros + micros * driftPpm / MILLION - 1;
-wallErrorMicros -= wallToo ? micros : 0;
-}
+    void lose(long micros, boolean wallToo) {
+        readingAtAnchorMicros -= micros + micros * driftPpm / MILLION - 1;
+        wallErrorMicros -= wallToo ? micros : 0;
+    }
 
-void restartAt(long readingMicros) {
+    void restartAt(long readingMicros) {
         anchorMicros = timeline.nowMicros();
         readingAtAnchorMicros = readingMicros;
     }

@@ -29,7 +29,7 @@ public final class Machine {
     private final Clocks clocks;
     private @Nullable ReplicaProcess process;
     private Runnable onResume = () -> {};
-private Traffic traffic = Traffic.NONE;
+    private Traffic traffic = Traffic.NONE;
 
     Machine(SimulatedCluster cluster, Settings settings, SplittableRandom random) {
         this.cluster = cluster;
@@ -143,24 +143,27 @@ private Traffic traffic = Traffic.NONE;
     }
 
     /**
- * Freezes the process and stops its monotonic clock, until it resumes.
- *
- * @param wallToo whether the wall clock stops as well, so that nothing on the machine shows what happened
- */
-public void suspend(boolean wallToo, Runnable woken) {
-if (process != null && !process.isPaused()) {
-note(wallToo ? "is suspended with all of its clocks" : "is suspended");
-process.pause();
-long sinceMicros = cluster.timeline().nowMicros();
-onResume = () -> {
-clocks.lose(cluster.timeline().nowMicros() - sinceMicros, wallToo);
-woken.run();
-};
-} }
+     * Freezes the process and stops its monotonic clock, until it resumes.
+     *
+     * @param wallToo whether the wall clock stops as well, so that nothing on the machine shows what happened
+     */
+    public void suspend(boolean wallToo, Runnable woken) {
+        if (process != null && !process.isPaused()) {
+            note(wallToo ? "is suspended with all of its clocks" : "is suspended");
+            process.pause();
+            long sinceMicros = cluster.timeline().nowMicros();
+            onResume = () -> {
+                clocks.lose(cluster.timeline().nowMicros() - sinceMicros, wallToo);
+                woken.run();
+            };
+        }
+    }
 
-public void resume() { if (process != null && process.isPaused()) { note("resumes");
-onResume.run();
-onResume = () -> {};
+    public void resume() {
+        if (process != null && process.isPaused()) {
+            note("resumes");
+            onResume.run();
+            onResume = () -> {};
             process.resume();
         }
     }
@@ -214,7 +217,7 @@ onResume = () -> {};
         note(how);
         cluster.observers().forEach(observer -> observer.stopping(this));
         onResume = () -> {};
-process.end();
+        process.end();
         process = null;
         return true;
     }

@@ -1,15 +1,15 @@
 package dev.stillframe.core.backup;
 
-import dev.stillframe.core.call.Heights;
-import dev.stillframe.core.frame.Verdict;
-import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.call.Heights;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.checkpoint.Checkpoint;
 import dev.stillframe.core.checkpoint.CheckpointFile;
 import dev.stillframe.core.cluster.Memory;
+import dev.stillframe.core.frame.Frames;
+import dev.stillframe.core.frame.Verdict;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
@@ -51,14 +51,14 @@ public final class Pins {
     private final Node node;
     private final Ledger ledger;
     private final Frames frames;
-private final BooleanSupplier serving;
+    private final BooleanSupplier serving;
     private @Nullable Pin pin;
 
     public Pins(Node node, Ledger ledger, Frames frames, BooleanSupplier serving) {
         this.node = node;
         this.ledger = ledger;
         this.frames = frames;
-this.serving = serving;
+        this.serving = serving;
     }
 
     /** Pins a frame as soon as it is sealed, and answers with its height, digest and number of parts. */
@@ -109,21 +109,26 @@ this.serving = serving;
         if (held.checkpoint != null) {
             pin = expired || costsTooMuch(held, held.checkpoint) ? null : held;
         } else if (expired || ledger.hasSealed(held.frame)) {
-            takeIfInOrder(held, expired); } }
+            takeIfInOrder(held, expired);
+        }
+    }
 
-/** A backup is a read of every group, and must not show an update without one that was acknowledged before it. */
-private void takeIfInOrder(Pin wanted, boolean expired) {
-Heights all = new Heights(0);
-node.topology().groupNumbers().forEach(group -> all.add(group, 0));
-Verdict verdict = frames.orders(wanted.frame, all);
-if (verdict == Verdict.STAND || !ledger.hasSealed(wanted.frame)) {
-take(wanted);
-} else if (verdict == Verdict.WAIT && !expired) {
-frames.seek(wanted.frame, all);
-} else {
-pin = null;
-wanted.pinned.accept(new Failure(Code.UNAVAILABLE, "some groups did not hear each other at that frame, so the order of their updates is unknown"));
-} }
+    /** A backup is a read of every group, and must not show an update without one that was acknowledged before it. */
+    private void takeIfInOrder(Pin wanted, boolean expired) {
+        Heights all = new Heights(0);
+        node.topology().groupNumbers().forEach(group -> all.add(group, 0));
+        Verdict verdict = frames.orders(wanted.frame, all);
+        if (verdict == Verdict.STAND || !ledger.hasSealed(wanted.frame)) {
+            take(wanted);
+        } else if (verdict == Verdict.WAIT && !expired) {
+            frames.seek(wanted.frame, all);
+        } else {
+            pin = null;
+            wanted.pinned.accept(new Failure(
+                    Code.UNAVAILABLE,
+                    "some groups did not hear each other at that frame, so the order of their updates is unknown"));
+        }
+    }
 
     private void take(Pin wanted) {
         AppliedBlock block = serving.getAsBoolean() ? ledger.atFrame(wanted.frame) : null;

@@ -1,7 +1,6 @@
 package dev.stillframe.core.certify;
 
 import dev.stillframe.core.frame.Horizon;
-import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
 import java.util.Arrays;
@@ -10,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's side of certification, for one term. */
 public final class Certifier {
-    
 
     private final Node node;
     private final Ledger ledger;
@@ -18,9 +16,8 @@ public final class Certifier {
     private final long term;
     private final @Nullable Report[] reports;
     private final long[] agreed;
-    
+
     private final BitSet differing = new BitSet();
-    
 
     public Certifier(Node node, Ledger ledger, Horizon horizon, long term) {
         this.node = node;
@@ -29,16 +26,16 @@ public final class Certifier {
         this.term = term;
         this.reports = new Report[node.topology().replicas()];
         this.agreed = new long[reports.length];
-        }
+    }
 
     public void receive(int replica, Report report) {
         if (report.term() != term) {
             return;
         }
-        
+
         reports[replica] = report;
         pulses.receive(replica, report);
-compare(replica, report.tip());
+        compare(replica, report.tip());
     }
 
     /** Whether so many followers computed another digest that this leader's can never be certified. */
@@ -61,10 +58,10 @@ compare(replica, report.tip());
         ledger.certify(Math.min(commitIndex, reachedByMajority(agreed)));
     }
 
-/** Tells the followers what is new. It is {@code established} once it has certified an entry of its own. */
-public void pulse(boolean established) { pulses.turn(established); }
-
-
+    /** Tells the followers what is new. It is {@code established} once it has certified an entry of its own. */
+    public void pulse(boolean established) {
+        pulses.turn(established);
+    }
 
     private void compare(int replica, Mark tip) {
         switch (tip.against(ledger)) {

@@ -54,8 +54,9 @@ final class Pulses {
     private final Follower[] followers = new Follower[Topology.MOST_REPLICAS];
     private long followedAt = LONG_AGO;
     /** A ledger that is being rebuilt goes back, and this does not. */
-private long sealed;
-private long askedRoundAt;
+    private long sealed;
+
+    private long askedRoundAt;
     private long askAllAt = Long.MAX_VALUE;
 
     Pulses(Node node, Ledger ledger, Horizon horizon, long term) {
@@ -88,7 +89,7 @@ private long askedRoundAt;
     void turn(boolean established) {
         countEchoes();
         AppliedBlock certified = ledger.certified();
-sealed = Math.max(sealed, certified.stamp());
+        sealed = Math.max(sealed, certified.stamp());
         if (established && followedAt > LONG_AGO) {
             horizon.contact(followedAt);
             horizon.anchor(sealed, Math.min(followedAt, node.now()));
@@ -100,7 +101,8 @@ sealed = Math.max(sealed, certified.stamp());
             boolean awaited = follower.isEager()
                     && follower.toldAt < horizon.certificateRoundAt()
                     && follower.toldHeight < certified.height();
-            if (peer != node.self() && (follower.asked || awaited || node.outbox().isOpen(peer))) {
+            if (peer != node.self()
+                    && (follower.asked || awaited || node.outbox().isOpen(peer))) {
                 node.send(peer, pulseFor(follower, certified, established));
                 follower.toldAt = horizon.pulseAt();
                 follower.toldHeight = certified.height();
@@ -111,7 +113,8 @@ sealed = Math.max(sealed, certified.stamp());
 
     private void countEchoes() {
         long[] echoes = new long[node.topology().voting()];
-        Arrays.setAll(echoes, replica -> replica == node.settings().replica() ? horizon.pulseAt() : followers[replica].echo);
+        Arrays.setAll(
+                echoes, replica -> replica == node.settings().replica() ? horizon.pulseAt() : followers[replica].echo);
         Arrays.sort(echoes);
         followedAt = Math.max(followedAt, echoes[echoes.length - node.topology().majority()]);
         horizon.followed(followedAt);
@@ -151,7 +154,8 @@ sealed = Math.max(sealed, certified.stamp());
         return new Pulse(
                 term,
                 Mark.of(certified),
-                sealed, horizon.pulseAt(),
+                sealed,
+                horizon.pulseAt(),
                 follower.asked,
                 report == null ? 0 : report.start(),
                 report == null ? LONG_AGO : follower.confirmedAt,

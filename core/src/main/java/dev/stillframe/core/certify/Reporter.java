@@ -1,7 +1,6 @@
 package dev.stillframe.core.certify;
 
 import dev.stillframe.core.frame.Horizon;
-import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
 import java.util.ArrayDeque;
@@ -14,13 +13,13 @@ public final class Reporter {
 
     private final Node node;
     private final Ledger ledger;
-    
+
     private final Horizon horizon;
     private final long start;
     private final ArrayDeque<Mark> waiting = new ArrayDeque<>();
     private @Nullable Pulse newest;
     private boolean echoOwed;
-private boolean reportedEager;
+    private boolean reportedEager;
     private long acknowledgedIndex;
     private long reportedHeight;
     private boolean diverged;
@@ -28,21 +27,23 @@ private boolean reportedEager;
     public Reporter(Node node, Ledger ledger, Horizon horizon) {
         this.node = node;
         this.ledger = ledger;
-        
+
         this.horizon = horizon;
         this.start = node.host().random().nextLong();
     }
 
     public void receive(Pulse pulse) {
-        if (newest == null || pulse.term() > newest.term() || (pulse.term() == newest.term() && pulse.sentAt() > newest.sentAt())) {
-newest = pulse;
-}
-echoOwed |= pulse.urgent();
-if (pulse.start() == start) {
-horizon.contact(pulse.contactAt());
-horizon.anchor(pulse.sealed(), pulse.confirmedAt());
-}
-long known = waiting.isEmpty()
+        if (newest == null
+                || pulse.term() > newest.term()
+                || (pulse.term() == newest.term() && pulse.sentAt() > newest.sentAt())) {
+            newest = pulse;
+        }
+        echoOwed |= pulse.urgent();
+        if (pulse.start() == start) {
+            horizon.contact(pulse.contactAt());
+            horizon.anchor(pulse.sealed(), pulse.confirmedAt());
+        }
+        long known = waiting.isEmpty()
                 ? ledger.certified().height()
                 : waiting.getLast().height();
         if (pulse.certified().height() > known) {
@@ -80,23 +81,23 @@ long known = waiting.isEmpty()
         diverged = false;
     }
 
-/**
- * Rides on an acknowledgement, or follows one that left before its entries were applied.
- *
- * @param joined until then it echoes nothing, as it may have forgotten a vote for a later leader
- */
-public void report(int leader, long term, long lastIndex, boolean joined) {
-long height = ledger.tip().height();
-boolean urgent = echoOwed || (horizon.isEager() && !reportedEager);
-if (node.outbox().isOpen(leader)) {
-acknowledgedIndex = lastIndex;
-} else if (!urgent && (height == reportedHeight || reportedHeight >= acknowledgedIndex)) {
-return;
-}
-reportedHeight = height;
-reportedEager = horizon.isEager();
-echoOwed = false;
-long echo = joined && newest != null && newest.term() == term ? newest.sentAt() : 0;
-node.send(leader, new Report(term, Mark.of(ledger.tip()), start, node.now(), echo, reportedEager));
-}
+    /**
+     * Rides on an acknowledgement, or follows one that left before its entries were applied.
+     *
+     * @param joined until then it echoes nothing, as it may have forgotten a vote for a later leader
+     */
+    public void report(int leader, long term, long lastIndex, boolean joined) {
+        long height = ledger.tip().height();
+        boolean urgent = echoOwed || (horizon.isEager() && !reportedEager);
+        if (node.outbox().isOpen(leader)) {
+            acknowledgedIndex = lastIndex;
+        } else if (!urgent && (height == reportedHeight || reportedHeight >= acknowledgedIndex)) {
+            return;
+        }
+        reportedHeight = height;
+        reportedEager = horizon.isEager();
+        echoOwed = false;
+        long echo = joined && newest != null && newest.term() == term ? newest.sentAt() : 0;
+        node.send(leader, new Report(term, Mark.of(ledger.tip()), start, node.now(), echo, reportedEager));
+    }
 }

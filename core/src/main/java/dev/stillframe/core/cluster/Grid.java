@@ -28,8 +28,10 @@ public record Grid(Topology topology, int columns) {
             case COLUMN -> here - here % columns + there % columns;
             case ROW -> there - there % columns + here % columns;
         };
-        int next = group >= topology.groups() ? from : topology.node(group, topology.replicaOf(axis == Axis.REPLICA ? to : from));
-return next == from ? NONE : next;
+        int next = group >= topology.groups()
+                ? from
+                : topology.node(group, topology.replicaOf(axis == Axis.REPLICA ? to : from));
+        return next == from ? NONE : next;
     }
 
     public boolean areNeighbours(int one, int other) {

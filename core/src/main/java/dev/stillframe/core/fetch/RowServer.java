@@ -61,7 +61,7 @@ public final class RowServer {
 
     public void fetch(int from, Fetch fetch) {
         horizon.beEager();
-boolean patient = expectsSeals() && waiting.size() < MOST_WAITING;
+        boolean patient = expectsSeals() && waiting.size() < MOST_WAITING;
         waiting.add(new Waiting(from, fetch, node.now() + (patient ? LONGEST_WAIT_MICROS : 0)));
     }
 

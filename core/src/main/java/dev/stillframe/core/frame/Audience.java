@@ -7,7 +7,7 @@ import java.util.Map;
 
 /** Those who get a leader's table for their own use: nodes that serve reads, nodes that have asked, and its followers. */
 final class Audience {
-    private static final long LEASE_MICROS = 4 * Inquiries.LISTEN_MICROS;
+    private static final long LEASE_MICROS = 4 * Questions.LISTEN_MICROS;
     /** How often a follower that serves no reads gets the table, in a batch that goes to it anyway. */
     private static final long REFRESH_MICROS = 100_000;
 

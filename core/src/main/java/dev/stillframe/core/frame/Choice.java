@@ -83,7 +83,8 @@ public final class Choice {
                 Code.UNAVAILABLE,
                 needed > 0
                         ? whom + " has not heard from every group that this read touches, so their order is unknown"
-                        : "this node has lost touch with the leader of " + whom + ", and cannot tell how old its state is");
+                        : "this node has lost touch with the leader of " + whom
+                                + ", and cannot tell how old its state is");
     }
 
     public boolean isFresh() {
@@ -172,9 +173,7 @@ public final class Choice {
         }
         // The token may be from any group. If this one has not heard them all, only a fresh read can be sure.
         Word word = View.wordOf(group, byWords);
-        return word.leastHeard(0) >= token
-                ? Math.max(recent, word.mostDoubt())
-                : by.acknowledgedBy(group, arrivedAt);
+        return word.leastHeard(0) >= token ? Math.max(recent, word.mostDoubt()) : by.acknowledgedBy(group, arrivedAt);
     }
 
     private int firstBehind(Heights groups, View now) {

@@ -49,7 +49,8 @@ final class Drafts {
             draft(table.wanted() > before);
         }
         boolean awaited = false;
-        while (!unconfirmed.isEmpty() && horizon.isConfirmed(unconfirmed.getFirst().pulseAt())) {
+        while (!unconfirmed.isEmpty()
+                && horizon.isConfirmed(unconfirmed.getFirst().pulseAt())) {
             Draft draft = unconfirmed.removeFirst();
             table.add(node.group(), draft.word());
             awaited |= draft.awaited();

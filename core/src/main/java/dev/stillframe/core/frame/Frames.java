@@ -21,7 +21,7 @@ public final class Frames {
     /** A clock that jumps this far ahead of the monotonic one may mean that the machine was suspended. */
     private static final long JUMP_MICROS = 100_000;
     /** For a node whose own leader is silent, or that has none: the age of an anchor that shows it well informed. */
-    private static final long PROMPT_MICROS = 2 * Inquiries.LISTEN_MICROS;
+    private static final long PROMPT_MICROS = 2 * Questions.LISTEN_MICROS;
 
     private static final int MOST_SOUGHT = 64;
 
@@ -33,7 +33,7 @@ public final class Frames {
     private final Horizon horizon;
     private final SealTable table;
     private final Anchors anchors;
-    private final Inquiries inquiries;
+    private final Questions questions;
     /** The staleness limit, less a part for the drift of this node's clock. */
     private final long stalenessMicros;
     /** By group, the stamp that this node's store has reached, or 0. */
@@ -54,7 +54,7 @@ public final class Frames {
         this.horizon = horizon;
         this.table = horizon.table;
         this.anchors = horizon.anchors;
-        this.inquiries = new Inquiries(node, horizon);
+        this.questions = new Questions(node, horizon);
         this.stalenessMicros = node.limits().micros(Limit.STALENESS_MS) / 100 * 99;
         this.followed = new long[node.settings().groupRoom()];
         this.wallLeadMicros = node.host().wallMicros() - node.now();
@@ -119,7 +119,7 @@ public final class Frames {
     }
 
     public void receive(int from, Confirmation confirmation) {
-        inquiries.receive(from, confirmation);
+        questions.receive(from, confirmation);
     }
 
     /** How many reads wait for a frame. */
@@ -135,11 +135,11 @@ public final class Frames {
             viewVersion = version;
             view = nextView();
         }
-        promptUntil = view.stable() == 0 
+        promptUntil = view.stable() == 0
                 ? Long.MIN_VALUE
-                : Math.max(horizon.inTouchUntil(), inquiries.answeredAt() + PROMPT_MICROS);
+                : Math.max(horizon.inTouchUntil(), questions.answeredAt() + PROMPT_MICROS);
         if (node.settings().isReader() || horizon.isListenedTo() || node.now() - demandAt < DEMAND_MICROS) {
-            inquiries.listen();
+            questions.listen();
         }
         if (!waiting.isEmpty()) {
             List<Waiting> all = waiting;
@@ -212,7 +212,7 @@ public final class Frames {
         }
         if (verdict != Verdict.WAIT || node.timers().isDue(read.untilMicros())) {
             node.timers().wakeIn(0);
-read.done().accept(verdict == Verdict.WAIT ? Verdict.REFUSE : verdict);
+            read.done().accept(verdict == Verdict.WAIT ? Verdict.REFUSE : verdict);
             return;
         }
         waiting.add(read);
@@ -222,7 +222,7 @@ read.done().accept(verdict == Verdict.WAIT ? Verdict.REFUSE : verdict);
                 || view.anchor().atMicros() < choice.since
                 || view.heardByAll() < view.stable()
                 || node.timers().isDue(read.sinceMicros() + ROUND_MICROS)) {
-            inquiries.anchor(choice.arrivedAt, choice.earliest());
+            questions.anchor(choice.arrivedAt, choice.earliest());
         }
     }
 
@@ -245,7 +245,7 @@ read.done().accept(verdict == Verdict.WAIT ? Verdict.REFUSE : verdict);
     private void confirm(Heights groups, long sinceMicros, long stamp) {
         for (int group = groups.next(0); group >= 0; group = groups.next(group + 1)) {
             if (node.topology().hasGroup(group)) {
-                inquiries.confirm(group, sinceMicros, stamp);
+                questions.confirm(group, sinceMicros, stamp);
             }
         }
     }

@@ -55,7 +55,9 @@ public final class Hold {
         }
         if (stamp > sealedEverywhere) {
             node.counters().increment(Counter.HOLDS_BY_CLOCK);
-            silent.stream().filter(group -> table.sealed(group) < stamp).forEach(group -> doubts[group] = Math.max(doubts[group], stamp));
+            silent.stream()
+                    .filter(group -> table.sealed(group) < stamp)
+                    .forEach(group -> doubts[group] = Math.max(doubts[group], stamp));
         }
         node.counters().add(Counter.HELD_MICROS, heldMicros(stamp));
         return true;

@@ -66,7 +66,6 @@ public final class Horizon {
         if (current > term) {
             term = current;
             termBeganAt = node.now();
-            
         }
     }
 
@@ -109,9 +108,11 @@ public final class Horizon {
         followedAt = Math.max(followedAt, pulseAt);
     }
 
-    public void stopLeading() { lead(Topology.NO_NODE, false); }
+    public void stopLeading() {
+        lead(Topology.NO_NODE, false);
+    }
 
-/** Returns a time that no pulse so far has had, and that every later one will have reached. */
+    /** Returns a time that no pulse so far has had, and that every later one will have reached. */
     long beginRound(boolean certificate, boolean echo) {
         roundAt = pulseAt() + 1;
         certificateRoundAt = certificate ? roundAt : certificateRoundAt;
@@ -146,7 +147,8 @@ public final class Horizon {
         int leader = leaders.node(group);
         forward(ask, leader);
         if (doubtingLeader) {
-            int other = node.topology().node(group, node.host().random().nextInt(node.topology().replicas()));
+            int other = node.topology()
+                    .node(group, node.host().random().nextInt(node.topology().replicas()));
             if (other != leader && other != node.self()) {
                 forward(ask, other);
             }

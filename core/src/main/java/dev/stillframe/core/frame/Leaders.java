@@ -1,8 +1,6 @@
 package dev.stillframe.core.frame;
 
 import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
 import java.util.Arrays;
 
 /** The newest leader that this node has heard of in each group. Soft state: being wrong costs time only. */

@@ -127,7 +127,8 @@ final class SealTable {
     }
 
     Bulletin rowsOf(List<Integer> groups) {
-        Encoder out = new Encoder(32 + 16 * groups.size()).i64(wanted).i64(newest).varint(groups.size());
+        Encoder out =
+                new Encoder(32 + 16 * groups.size()).i64(wanted).i64(newest).varint(groups.size());
         for (int group : groups) {
             out.varint(group)
                     .varint(node.topology().replicaOf(leaders.node(group)))

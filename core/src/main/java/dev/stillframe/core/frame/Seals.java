@@ -76,7 +76,11 @@ public final class Seals {
         boolean stream = gap <= STREAM_GAP_MICROS;
         lone |= !stream && stamp > table.wanted();
         needed = stamp;
-        table.want(stamp + (stream ? Math.max(2 * gap, LEAST_INTERVALS_AHEAD * node.settings().blockIntervalMicros()) : 0));
+        table.want(stamp
+                + (stream
+                        ? Math.max(
+                                2 * gap, LEAST_INTERVALS_AHEAD * node.settings().blockIntervalMicros())
+                        : 0));
     }
 
     public void receive(Ask ask) {
@@ -145,7 +149,9 @@ public final class Seals {
         settledWish = last ? table.wanted() : settledWish;
         if (toSection.take(table.sealedBy(topology.groupNumbers()), table.sealVersion(), urgent || last)) {
             toldWanted = table.wanted();
-            section.stream().filter(group -> group != node.group()).forEach(group -> node.send(horizon.leaders.node(group), table.whole()));
+            section.stream()
+                    .filter(group -> group != node.group())
+                    .forEach(group -> node.send(horizon.leaders.node(group), table.whole()));
         }
         if (Sections.count(topology) > 1) {
             tellHubs(section, urgent);

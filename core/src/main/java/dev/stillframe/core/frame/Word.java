@@ -45,7 +45,11 @@ record Word(long sealed, long number, int groups, long heard, long doubt, List<L
                 .varint(groups)
                 .varint(sealed - heard)
                 .varint(sealed - doubt)
-                .list(exceptions, (lag, to) -> to.varint(lag.group()).varint(sealed - lag.heard()).varint(sealed - lag.doubt()));
+                .list(
+                        exceptions,
+                        (lag, to) -> to.varint(lag.group())
+                                .varint(sealed - lag.heard())
+                                .varint(sealed - lag.doubt()));
     }
 
     boolean isAfter(Word other) {

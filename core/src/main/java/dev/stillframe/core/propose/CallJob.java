@@ -60,10 +60,6 @@ final class CallJob implements Job {
         }
     }
 
-
-
-
-
     private boolean advance(Cut cut) throws Refusal {
         // The receipt comes first. Until it is known to be missing, a refusal could deny what an earlier copy did.
         String key = request.idempotencyKey();
@@ -85,7 +81,7 @@ final class CallJob implements Job {
         }
         byte[] encoded = argument(cut);
         Trial.Ready ready = trial.attempt(cut, taskMaker(encoded));
-        
+
         if (ready == null) {
             return false;
         }

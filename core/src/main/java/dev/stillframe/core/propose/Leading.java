@@ -1,8 +1,8 @@
 package dev.stillframe.core.propose;
 
-import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.chain.Chains;
+import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.frame.Hold;
 import dev.stillframe.core.frame.Seals;
 import dev.stillframe.core.frame.Tokens;
@@ -20,11 +20,12 @@ record Leading(
         Chains chains,
         Tokens tokens,
         Seals seals,
-        Hold hold, Frames frames,
+        Hold hold,
+        Frames frames,
         LongRuns longRuns,
         Courier courier,
         Acknowledgements acknowledgements,
         RecentWrites recentWrites,
-        
+
         Backlog backlog,
         Replies replies) {}

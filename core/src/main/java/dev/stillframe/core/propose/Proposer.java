@@ -1,8 +1,5 @@
 package dev.stillframe.core.propose;
 
-import dev.stillframe.core.frame.Horizon;
-import dev.stillframe.core.frame.Frames;
-import dev.stillframe.core.frame.Ask;
 import dev.stillframe.core.block.BlockRun;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
@@ -10,7 +7,10 @@ import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.consensus.Raft;
+import dev.stillframe.core.frame.Ask;
+import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.frame.Hold;
+import dev.stillframe.core.frame.Horizon;
 import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.frame.Seals;
 import dev.stillframe.core.frame.Tokens;
@@ -73,12 +73,13 @@ public final class Proposer {
                 parts.catalogs(),
                 parts.chains(),
                 parts.tokens(),
-                seals, hold, frames,
+                seals,
+                hold,
+                frames,
                 new LongRuns(node, raft),
                 new Courier(node, ledger, parts.leaders()),
                 new Acknowledgements(node, parts.leaders()),
                 new RecentWrites(),
-                
                 new Backlog(node.settings(), node.memory()),
                 new Replies(node, parts.leaders(), raft.term()));
         this.mail = new Mail(leading, parts.leaders(), job -> {
@@ -119,7 +120,7 @@ public final class Proposer {
         jobs.add(
                 switch (forward.command()) {
                     case Command.Call call -> new CallJob(leading, ticket, call.request());
-case Command.Install install -> new DeployJob(leading, ticket, install.release(), install.jar());
+                    case Command.Install install -> new DeployJob(leading, ticket, install.release(), install.jar());
                     case Command.Activate activate -> new DeployJob(leading, ticket, activate.release(), null);
                     case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
                     case Command.Messages messages -> mail.jobFor(ticket, messages.triage());
@@ -136,9 +137,9 @@ case Command.Install install -> new DeployJob(leading, ticket, install.release()
         return mail;
     }
 
-public void receive(Ask ask) { leading.seals().receive(ask); }
-
-
+    public void receive(Ask ask) {
+        leading.seals().receive(ask);
+    }
 
     /** Cuts a block if one is due. */
     public void cut() {
@@ -156,8 +157,8 @@ public void receive(Ask ask) { leading.seals().receive(ask); }
     public void settle() {
         long ownSeal = ledger.certified().stamp();
         hold.turn(ownSeal);
-leading.replies().turn(hold, ownSeal);
-leading.seals().turn();
+        leading.replies().turn(hold, ownSeal);
+        leading.seals().turn();
         leading.acknowledgements().turn(ownSeal);
         leading.courier().turn();
         boolean busy = !jobs.isEmpty()
@@ -166,8 +167,6 @@ leading.seals().turn();
         long period = busy ? intervalMicros() : Seals.IDLE_MICROS;
         node.timers().wakeIn(period - node.clock().now() % period);
     }
-
-
 
     public void abdicate() {
         leading.backlog().close();

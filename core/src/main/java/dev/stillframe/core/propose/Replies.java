@@ -8,7 +8,6 @@ import dev.stillframe.core.call.Response;
 import dev.stillframe.core.frame.Hold;
 import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.link.Route;
-import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.submit.Forward;
 import dev.stillframe.core.submit.Redirect;
@@ -134,7 +133,7 @@ public final class Replies {
             release(barriers.remove());
         }
         while (!held.isEmpty() && hold.release(held.element().stamp())) {
-release(held.remove());
+            release(held.remove());
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.stillframe.core.propose;
 
-import dev.stillframe.core.frame.Verdict;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.block.Answers;
 import dev.stillframe.core.block.Execution;
@@ -21,6 +20,7 @@ import dev.stillframe.core.chain.Terms;
 import dev.stillframe.core.chain.Trail;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.frame.Verdict;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.node.Node;
@@ -108,8 +108,6 @@ final class Trial implements Answers {
         return conflicts > 0;
     }
 
-
-
     long heldBytes() {
         return current == null ? 0 : current.heldBytes;
     }
@@ -117,8 +115,6 @@ final class Trial implements Answers {
     long frame() {
         return current == null ? Long.MAX_VALUE : current.frame;
     }
-
-
 
     /** Makes the update ready for this block, or returns null if it must wait for a later one. */
     @Nullable
@@ -193,7 +189,7 @@ final class Trial implements Answers {
         }
         reads = execution.transaction().reads();
         // This block is sealed after the update has arrived, so order at its stamp means that the reads are fresh.
-Try attempt = current != null ? current : begin(cut.stamp(), time);
+        Try attempt = current != null ? current : begin(cut.stamp(), time);
         if (hasChanged(reads, attempt)) {
             restart(cut);
             return run(cut, maker);
@@ -202,22 +198,28 @@ Try attempt = current != null ? current : begin(cut.stamp(), time);
             missing.forEach(question -> ask(attempt, task, question));
             return null;
         }
-        if (cut.stamp() <= attempt.frame || cut.stamp() < attempt.time) { return null; }
-ReadFrame at = readFrame(attempt, task, execution);
-return isInOrder(at, cut) ? unlessClaimed(cut, execution, time, at) : null;
-}
+        if (cut.stamp() <= attempt.frame || cut.stamp() < attempt.time) {
+            return null;
+        }
+        ReadFrame at = readFrame(attempt, task, execution);
+        return isInOrder(at, cut) ? unlessClaimed(cut, execution, time, at) : null;
+    }
 
-/** If it is not and never will be, this begins another try. */
-private boolean isInOrder(ReadFrame at, Cut cut) {
-Heights groups = new Heights(node.topology().groups());
-groups.addAll(at.heights());
-groups.add(node.group(), 0);
-Verdict verdict = leading.frames().orders(at.frame(), groups);
-if (verdict == Verdict.RUN) { begin(cut.stamp(), cut.stamp()); } else if (verdict == Verdict.WAIT) { leading.frames().seek(at.frame(), groups); }
-return verdict == Verdict.STAND;
-}
+    /** If it is not and never will be, this begins another try. */
+    private boolean isInOrder(ReadFrame at, Cut cut) {
+        Heights groups = new Heights(node.topology().groups());
+        groups.addAll(at.heights());
+        groups.add(node.group(), 0);
+        Verdict verdict = leading.frames().orders(at.frame(), groups);
+        if (verdict == Verdict.RUN) {
+            begin(cut.stamp(), cut.stamp());
+        } else if (verdict == Verdict.WAIT) {
+            leading.frames().seek(at.frame(), groups);
+        }
+        return verdict == Verdict.STAND;
+    }
 
-private @Nullable Ready unlessClaimed(Cut cut, Execution execution, long time, @Nullable ReadFrame at) {
+    private @Nullable Ready unlessClaimed(Cut cut, Execution execution, long time, @Nullable ReadFrame at) {
         if (execution.result() instanceof Failure thrown) {
             return new Ready(execution, new Inputs(time, at, List.of(), thrown));
         }
@@ -237,8 +239,6 @@ private @Nullable Ready unlessClaimed(Cut cut, Execution execution, long time, @
                         && !claim.mayAwait(
                                 group -> group != node.group() && at.heights().next(group) != group));
     }
-
-
 
     private void restart(Cut cut) {
         conflicts++;

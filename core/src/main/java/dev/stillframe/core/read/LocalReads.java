@@ -1,8 +1,5 @@
 package dev.stillframe.core.read;
 
-import dev.stillframe.core.frame.Verdict;
-import dev.stillframe.core.frame.Choice;
-import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Consistency;
@@ -15,10 +12,10 @@ import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.chain.Extras;
 import dev.stillframe.core.chain.Terms;
 import dev.stillframe.core.chain.Trail;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.frame.Seals;
+import dev.stillframe.core.frame.Choice;
+import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.frame.Tokens;
-import dev.stillframe.core.ledger.Ledger;
+import dev.stillframe.core.frame.Verdict;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.proof.Proofs;
@@ -45,13 +42,13 @@ public final class LocalReads {
     }
 
     private final Node node;
-    
+
     private final Chains chains;
     private final Submissions submissions;
     private final Tokens tokens;
     private final Proofs proofs;
     final Frames frames;
-final Breadth breadth;
+    final Breadth breadth;
     final Voucher voucher;
 
     public LocalReads(Node node, Frames frames, Chains chains, Submissions submissions, Tokens tokens, Proofs proofs) {
@@ -79,45 +76,63 @@ final Breadth breadth;
         PaidRounds rounds = request.consistency() == Consistency.REPLICATED ? new PaidRounds(gate(deadlineAt)) : null;
         Run run = new Run(request, deadlineAt, rounds, done);
         choose(run, frame, request.consistency() != Consistency.FRAME);
-}
+    }
 
-private void choose(Run run, long token, boolean fresh) {
-Choice choice = frames.choose(token, fresh);
-follow(choice.begin(), run, choice, 0, () -> {});
-}
+    private void choose(Run run, long token, boolean fresh) {
+        Choice choice = frames.choose(token, fresh);
+        follow(choice.begin(), run, choice, 0, () -> {});
+    }
 
-private void follow(Verdict verdict, Run run, Choice choice, int reruns, Runnable stand) {
-switch (verdict) {
-case RUN -> start(run, choice, reruns);
-case STAND -> stand.run();
-case WAIT -> frames.await(choice, run.deadlineAt(), next -> follow(next, run, choice, reruns, stand));
-case REFUSE -> run.done().accept(choice.refusal());
-} }
+    private void follow(Verdict verdict, Run run, Choice choice, int reruns, Runnable stand) {
+        switch (verdict) {
+            case RUN -> start(run, choice, reruns);
+            case STAND -> stand.run();
+            case WAIT -> frames.await(choice, run.deadlineAt(), next -> follow(next, run, choice, reruns, stand));
+            case REFUSE -> run.done().accept(choice.refusal());
+        }
+    }
 
-private void start(Run run, Choice choice, int reruns) {
-Request request = run.request();
-Terms terms = new Terms(choice.frame(), run.deadlineAt(), Trail.outside(request.caller()), Budget.of(node.limits()));
-chains.start(terms, extrasOf(request, run.rounds()), catalog -> Arguments.bind(request, catalog, node.limits(), node.group()), chain -> {
-Failure failure = chain.failure();
-if (failure == null || failure.wasThrown()) {
-follow(choice.judge(chain.heights()), run, choice, reruns, () -> conclude(run, chain));
-} else if (failure.code() == Code.NOT_FOUND && !choice.isFresh()) {
-// The frame may be from just before an acknowledged deployment. A fresh one is not.
-choose(run, choice.frame(), true);
-} else if (failure.code() == Code.UNAVAILABLE && run.mayRerun(reruns) && node.now() < run.deadlineAt() && choice.moveOn()) {
-start(run, choice, reruns + 1);
-} else if (failure.code() == Code.DEADLINE) {
-String why = failure.message() + " (" + request.describeDeadline(node.limits()) + ")";
-run.done().accept(new Failure(Code.DEADLINE, why));
-} else { run.done().accept(failure); } });
-}
+    private void start(Run run, Choice choice, int reruns) {
+        Request request = run.request();
+        Terms terms =
+                new Terms(choice.frame(), run.deadlineAt(), Trail.outside(request.caller()), Budget.of(node.limits()));
+        chains.start(
+                terms,
+                extrasOf(request, run.rounds()),
+                catalog -> Arguments.bind(request, catalog, node.limits(), node.group()),
+                chain -> {
+                    Failure failure = chain.failure();
+                    if (failure == null || failure.wasThrown()) {
+                        follow(choice.judge(chain.heights()), run, choice, reruns, () -> conclude(run, chain));
+                    } else if (failure.code() == Code.NOT_FOUND && !choice.isFresh()) {
+                        // The frame may be from just before an acknowledged deployment. A fresh one is not.
+                        choose(run, choice.frame(), true);
+                    } else if (failure.code() == Code.UNAVAILABLE
+                            && run.mayRerun(reruns)
+                            && node.now() < run.deadlineAt()
+                            && choice.moveOn()) {
+                        start(run, choice, reruns + 1);
+                    } else if (failure.code() == Code.DEADLINE) {
+                        String why = failure.message() + " (" + request.describeDeadline(node.limits()) + ")";
+                        run.done().accept(new Failure(Code.DEADLINE, why));
+                    } else {
+                        run.done().accept(failure);
+                    }
+                });
+    }
 
-private void conclude(Run run, Chain chain) {
-Failure failure = chain.failure();
-if (failure == null) { reply(run.request(), chain, run.done()); } else { run.done().accept(failure.at(out -> tokens.writeJson(chain.heights(), chain.terms().frame(), out))); }
-}
+    private void conclude(Run run, Chain chain) {
+        Failure failure = chain.failure();
+        if (failure == null) {
+            reply(run.request(), chain, run.done());
+        } else {
+            run.done()
+                    .accept(failure.at(out ->
+                            tokens.writeJson(chain.heights(), chain.terms().frame(), out)));
+        }
+    }
 
-private static Extras extrasOf(Request request, @Nullable PaidRounds rounds) {
+    private static Extras extrasOf(Request request, @Nullable PaidRounds rounds) {
         if (rounds != null) {
             return new Extras(request.trace(), request.proof(), rounds.nextRun(), false);
         }

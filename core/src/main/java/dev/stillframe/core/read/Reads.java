@@ -192,7 +192,7 @@ public final class Reads {
             return -1;
         }
         return local.frames.isPrompt() ? Math.max(local.frames.stable(), reading.oldest) : -1;
-}
+    }
 
     /** Whether this replica is likely to serve a frame promptly. */
     private boolean isFit(long frame) {

@@ -1,7 +1,5 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.frame.Confirmation;
-import dev.stillframe.core.frame.Ask;
 import dev.stillframe.core.certify.Pulse;
 import dev.stillframe.core.certify.Report;
 import dev.stillframe.core.cluster.Topology;
@@ -13,6 +11,8 @@ import dev.stillframe.core.fetch.Fetch;
 import dev.stillframe.core.fetch.Follow;
 import dev.stillframe.core.fetch.Move;
 import dev.stillframe.core.fetch.Moved;
+import dev.stillframe.core.frame.Ask;
+import dev.stillframe.core.frame.Confirmation;
 import dev.stillframe.core.link.Bypass;
 import dev.stillframe.core.link.Hop;
 import dev.stillframe.core.link.Ping;
@@ -72,8 +72,8 @@ final class Dispatcher {
             case PULSE -> replication.reporter.receive(Pulse.read(in));
             case REPORT -> replication.receive(from, Report.read(in));
             case BULLETIN -> replication.horizon.merge(in);
-case ASK -> replication.receive(from, Ask.read(in, topology));
-case CONFIRMATION -> protocols.frames.receive(from, Confirmation.read(in));
+            case ASK -> replication.receive(from, Ask.read(in, topology));
+            case CONFIRMATION -> protocols.frames.receive(from, Confirmation.read(in));
             case FOLLOW -> protocols.rowServer.follow(from, Follow.read(in));
             case FETCH -> protocols.rowServer.fetch(from, Fetch.read(in));
             case COPY -> protocols.rowServer.copy(from, Copy.read(in));

@@ -1,7 +1,6 @@
 package dev.stillframe.core.replica;
 
 import dev.stillframe.core.backup.Pins;
-import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.fetch.ClusterSource;
 import dev.stillframe.core.fetch.RowServer;
@@ -14,7 +13,6 @@ import dev.stillframe.core.read.LocalReads;
 import dev.stillframe.core.read.Pool;
 import dev.stillframe.core.read.Reads;
 import dev.stillframe.core.store.Store;
-import dev.stillframe.core.submit.Command;
 import dev.stillframe.core.submit.Submissions;
 import dev.stillframe.core.submit.Updates;
 import dev.stillframe.core.survey.Survey;
@@ -53,7 +51,7 @@ final class Protocols {
                 node.host().serviceLog());
         this.submissions = new Submissions(node, replication.leaders, replication.horizon, source::steadyReplica);
         this.frames = replication.frames;
-this.updates = new Updates(node, ledger, replication.catalogs, frames, tokens, submissions);
+        this.updates = new Updates(node, ledger, replication.catalogs, frames, tokens, submissions);
         this.pins = new Pins(node, ledger, frames, replication::isServing);
         this.proofs = new Proofs(node, ledger, tokens, replication::isServing);
         LocalReads local = new LocalReads(node, frames, chains, submissions, tokens, proofs);

@@ -140,7 +140,7 @@ public final class Replica {
             receive(node.self(), own, 0, own.length);
         }
         replication.absorb(protocols.chains, protocols.tokens);
-        
+
         protocols.rowServer.turn();
         lanes.forEach(Lane::forward);
         protocols.reads.turn();
@@ -151,7 +151,7 @@ public final class Replica {
         protocols.submissions.turn();
         node.timers().refresh();
         replication.emit();
-protocols.frames.turn();
+        protocols.frames.turn();
         rounds.settle();
         if (node.outbox().hasOwn() || replication.hasWork()) {
             node.timers().wakeAt(node.now());

@@ -1,7 +1,5 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.frame.Frames;
-import dev.stillframe.core.frame.Ask;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.certify.Certifier;
 import dev.stillframe.core.certify.Report;
@@ -9,6 +7,8 @@ import dev.stillframe.core.certify.Reporter;
 import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.checkpoint.Checkpoints;
 import dev.stillframe.core.consensus.Raft;
+import dev.stillframe.core.frame.Ask;
+import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.frame.Horizon;
 import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.frame.Tokens;
@@ -35,7 +35,7 @@ final class Replication implements Raft.Events {
     final Catalogs catalogs;
     final Leaders leaders;
     final Horizon horizon;
-final Frames frames;
+    final Frames frames;
     final Raft raft;
     final Applier applier;
     final Reporter reporter;
@@ -58,7 +58,7 @@ final Frames frames;
         this.catalogs = new Catalogs(node, ledger);
         this.leaders = new Leaders(node.topology());
         this.horizon = new Horizon(node, leaders);
-this.frames = new Frames(node, horizon);
+        this.frames = new Frames(node, horizon);
         this.reporter = new Reporter(node, ledger, horizon);
         this.replies = new Replies(node, leaders, -1);
         this.raft = Raft.open(node.settings(), node.host(), Applier.positionOf(base), this);
@@ -88,8 +88,13 @@ this.frames = new Frames(node, horizon);
         }
     }
 
-void receive(int from, Ask ask) {
-if (proposer != null) { proposer.receive(ask); } else if (from == ask.asker() && raft.leader() >= 0 && !raft.isLeader()) { horizon.forward(ask, node.sibling(raft.leader())); } }
+    void receive(int from, Ask ask) {
+        if (proposer != null) {
+            proposer.receive(ask);
+        } else if (from == ask.asker() && raft.leader() >= 0 && !raft.isLeader()) {
+            horizon.forward(ask, node.sibling(raft.leader()));
+        }
+    }
 
     void receive(Route route, Forward forward) {
         if (certifier == null || forward.term() != ledTerm) {
@@ -113,12 +118,12 @@ if (proposer != null) { proposer.receive(ask); } else if (from == ask.asker() &&
                 && clockSearch.settle(ledger.tip().header())) {
             proposer = new Proposer(
                     new Proposer.Parts(node, ledger, raft, catalogs, chains, tokens, leaders),
-                    horizon, frames,
+                    horizon,
+                    frames,
                     applier::append);
             replies = proposer.replies();
             early.drainTo(this::receive);
         }
-        
     }
 
     /** The second half: proposes, replicates, and tells the others. */
@@ -141,11 +146,10 @@ if (proposer != null) { proposer.receive(ask); } else if (from == ask.asker() &&
         }
         if (proposer != null) {
             proposer.settle();
-            
         }
         if (certifier != null) {
             certifier.pulse(proposer != null);
-} else if (raft.leader() >= 0) {
+        } else if (raft.leader() >= 0) {
             reporter.report(node.sibling(raft.leader()), raft.term(), raft.lastIndex(), raft.joined());
         }
         clockSearch.ask(raft.isLeader());
@@ -177,8 +181,8 @@ if (proposer != null) { proposer.receive(ask); } else if (from == ask.asker() &&
                 proposer.abdicate();
             }
             certifier = null;
-proposer = null;
-horizon.stopLeading();
+            proposer = null;
+            horizon.stopLeading();
             early.drainTo(replies::redirect);
         }
         if (certifier == null && raft.isLeader()) {

@@ -79,12 +79,11 @@ final class Statuses {
     }
 
     static boolean isReady(Replication replication) {
-        
+
         return replication.isServing()
                 && replication.horizon.isInTouch()
                 && replication.frames.isPrompt()
                 && replication.ledger.hasSealed(replication.frames.stable() - Seals.IDLE_MICROS)
-                
                 && replication.catalogs.of(replication.ledger.tip().state()) != null;
     }
 
@@ -94,7 +93,7 @@ final class Statuses {
         Map<String, Long> gauges = new LinkedHashMap<>();
         gauges.put("open_reads", (long) protocols.reads.count());
         gauges.put("reads_awaiting_frames", (long) protocols.frames.count());
-gauges.put("open_updates", (long) protocols.updates.count());
+        gauges.put("open_updates", (long) protocols.updates.count());
         gauges.put("busy_percent", (long) node.load().busyPercent());
         gauges.put("pool_runners", (long) protocols.pool.runners());
         gauges.put("chains", (long) protocols.chains.count());

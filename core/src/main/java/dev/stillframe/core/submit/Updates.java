@@ -1,6 +1,5 @@
 package dev.stillframe.core.submit;
 
-import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Refusal;
@@ -8,6 +7,7 @@ import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.catalog.Shard;
+import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
@@ -38,8 +38,7 @@ public final class Updates {
     private final Submissions submissions;
     private final List<Unplaced> unplaced = new ArrayList<>();
 
-    public Updates(
-            Node node, Ledger ledger, Catalogs catalogs, Frames frames, Tokens tokens, Submissions submissions) {
+    public Updates(Node node, Ledger ledger, Catalogs catalogs, Frames frames, Tokens tokens, Submissions submissions) {
         this.node = node;
         this.ledger = ledger;
         this.catalogs = catalogs;

@@ -25,7 +25,7 @@ final class RealTimeRules {
 
     private final History history;
     private final Tokens tokens;
-private final Verdict verdict;
+    private final Verdict verdict;
     /** For each group, the latest update that it had acknowledged by each time. */
     private final Map<String, NavigableMap<Long, Execution>> acknowledged = new HashMap<>();
     /** For each group and stamp, the last time at which one of its updates up to that stamp was sent. */
@@ -33,14 +33,19 @@ private final Verdict verdict;
     /** For each token, what its holders had seen, by the time at which they got it. */
     private final Map<String, NavigableMap<Long, Long>> carried = new HashMap<>();
 
-    RealTimeRules(History history, Tokens tokens, Verdict verdict) { this.tokens = tokens;
+    RealTimeRules(History history, Tokens tokens, Verdict verdict) {
+        this.tokens = tokens;
         this.history = history;
         this.verdict = verdict;
     }
 
     /** {@code executions} are in the order of their stamps. */
     void check(List<Execution> executions) {
-        executions.forEach(update -> raise(sent, update.block().group(), update.block().stamp(), update.span().fromMicros()));
+        executions.forEach(update -> raise(
+                sent,
+                update.block().group(),
+                update.block().stamp(),
+                update.span().fromMicros()));
         executions.stream()
                 .sorted(Comparator.comparingLong(Execution::acknowledgedMicros))
                 .forEach(this::acknowledge);
@@ -73,8 +78,9 @@ private final Verdict verdict;
         long stamp = position.frame().stamp();
         long sentMicros = operation.span().fromMicros();
         // A retried update gets its first reply again, whose token does not replace a later one.
-String token = tokens.frameOf(operation.call()) <= stamp ? operation.call().token() : null;
-long known = Math.max(lastSent(groups, stamp), upTo(carried, token, sentMicros));
+        String token =
+                tokens.frameOf(operation.call()) <= stamp ? operation.call().token() : null;
+        long known = Math.max(lastSent(groups, stamp), upTo(carried, token, sentMicros));
         raise(carried, position.token(), operation.span().toMicros(), known);
         if (operation.call().argument().updates()) {
             return;
@@ -95,19 +101,27 @@ long known = Math.max(lastSent(groups, stamp), upTo(carried, token, sentMicros))
     /** The read may have been relayed, so any node counts. */
     private boolean followsSuspension(Operation read) {
         return history.circumstances(Suspension.class).stream()
-                .anyMatch(suspension -> read.span().toMicros() >= suspension.span().toMicros()
-                        && read.span().fromMicros() <= suspension.span().toMicros() + history.setup().stalenessMicros());
+                .anyMatch(suspension ->
+                        read.span().toMicros() >= suspension.span().toMicros()
+                                && read.span().fromMicros()
+                                        <= suspension.span().toMicros()
+                                                + history.setup().stalenessMicros());
     }
 
     private void acknowledge(Execution update) {
         var latest = acknowledged.computeIfAbsent(update.block().group(), _ -> new TreeMap<>());
-        if (latest.isEmpty() || latest.lastEntry().getValue().block().stamp() < update.block().stamp()) {
+        if (latest.isEmpty()
+                || latest.lastEntry().getValue().block().stamp()
+                        < update.block().stamp()) {
             latest.put(update.acknowledgedMicros(), update);
         }
     }
 
     private long lastSent(Set<String> groups, long stamp) {
-        return groups.stream().mapToLong(group -> upTo(sent, group, stamp)).max().orElse(NOTHING);
+        return groups.stream()
+                .mapToLong(group -> upTo(sent, group, stamp))
+                .max()
+                .orElse(NOTHING);
     }
 
     /** Names an update that these groups acknowledged before a time and stamped after a frame, if there is one. */

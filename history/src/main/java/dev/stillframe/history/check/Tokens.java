@@ -14,7 +14,8 @@ final class Tokens {
     Tokens(List<Operation> operations) {
         for (Operation operation : operations) {
             Reply.Position position = operation.reply().position();
-if (position != null) { frames.merge(position.token(), position.frame().stamp(), Math::max);
+            if (position != null) {
+                frames.merge(position.token(), position.frame().stamp(), Math::max);
             }
         }
     }

@@ -5,9 +5,9 @@ import static dev.stillframe.history.check.Story.span;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.history.Circumstance.Calm;
-import dev.stillframe.history.Circumstance.Suspension;
 import dev.stillframe.history.Circumstance.Freeze;
 import dev.stillframe.history.Circumstance.Overwork;
+import dev.stillframe.history.Circumstance.Suspension;
 import dev.stillframe.history.probe.Argument.Append;
 import dev.stillframe.history.probe.Argument.Put;
 import dev.stillframe.history.probe.Argument.Recording;
@@ -164,54 +164,58 @@ class CheckerTest {
         breaks(Rule.STALENESS_LIMIT);
     }
 
-@Test void aReadShowsTheSecondOfTwoUpdatesWithoutTheFirst() {
-secondPutIsStampedEarlier();
-holds();
-var read = story.call("cell-1", step("cell-1", step("cell-0")).walk(), 400, 410);
-read.answer(30, "'g0':1,'g1':1", "{'values':{'a':null},'calls':[" + UNSEEN + "]}");
-holds();
-read.answer(40, "'g0':1,'g1':2", "{'values':{'a':'1'},'calls':[" + UNSEEN + "]}");
-breaks(Rule.REAL_TIME_ORDER);
-}
+    @Test
+    void aReadShowsTheSecondOfTwoUpdatesWithoutTheFirst() {
+        secondPutIsStampedEarlier();
+        holds();
+        var read = story.call("cell-1", step("cell-1", step("cell-0")).walk(), 400, 410);
+        read.answer(30, "'g0':1,'g1':1", "{'values':{'a':null},'calls':[" + UNSEEN + "]}");
+        holds();
+        read.answer(40, "'g0':1,'g1':2", "{'values':{'a':'1'},'calls':[" + UNSEEN + "]}");
+        breaks(Rule.REAL_TIME_ORDER);
+    }
 
-@Test void aTokenFromTheSecondOfTwoUpdatesIsShownAStateWithoutTheFirst() {
-secondPutIsStampedEarlier();
-var read = story.call("cell-0", READ, 400, 410);
-read.answer(40, "'g0':1", UNSEEN);
-holds();
-read.token("t40");
-breaks(Rule.REAL_TIME_ORDER);
-}
+    @Test
+    void aTokenFromTheSecondOfTwoUpdatesIsShownAStateWithoutTheFirst() {
+        secondPutIsStampedEarlier();
+        var read = story.call("cell-0", READ, 400, 410);
+        read.answer(40, "'g0':1", UNSEEN);
+        holds();
+        read.token("t40");
+        breaks(Rule.REAL_TIME_ORDER);
+    }
 
-@Test void whatATokenHasSeenPassesToTheNextToken() {
-secondPutIsStampedEarlier();
-story.block("g1", 60);
-story.call("cell-1", READ, 310, 320).answer(45, "'g1':2", SEEN);
-story.call("cell-0", READ, 400, 410).token("t45").answer(47, "'g0':1", UNSEEN);
-breaks(Rule.REAL_TIME_ORDER);
-}
+    @Test
+    void whatATokenHasSeenPassesToTheNextToken() {
+        secondPutIsStampedEarlier();
+        story.block("g1", 60);
+        story.call("cell-1", READ, 310, 320).answer(45, "'g1':2", SEEN);
+        story.call("cell-0", READ, 400, 410).token("t45").answer(47, "'g0':1", UNSEEN);
+        breaks(Rule.REAL_TIME_ORDER);
+    }
 
-@Test void anUpdateReadsAStateWithoutOneThatWasAcknowledgedBeforeIt() {
-Recording recording = new Recording("a", step("cell-0"), false);
-story.block("g1", 60, entry("cell-1", recording, ",'read_frame':'40','read_heights':{'g0':1},'result':" + UNSEEN));
-story.call("cell-1", recording, 200, 300).fail("outcome_unknown");
-breaks(Rule.REAL_TIME_ORDER);
-}
+    @Test
+    void anUpdateReadsAStateWithoutOneThatWasAcknowledgedBeforeIt() {
+        Recording recording = new Recording("a", step("cell-0"), false);
+        story.block(
+                "g1", 60, entry("cell-1", recording, ",'read_frame':'40','read_heights':{'g0':1},'result':" + UNSEEN));
+        story.call("cell-1", recording, 200, 300).fail("outcome_unknown");
+        breaks(Rule.REAL_TIME_ORDER);
+    }
 
-
-@Test void aSuspensionExcusesOnlyStalenessAndOnlyJustAfterIt() {
-var read = story.call("cell-0", READ, 5_000, 5_010);
-read.answer(40, "'g0':1", UNSEEN);
-story.circumstances.add(new Suspension(span(0, 2_999)));
-story.circumstances.add(new Suspension(span(4_000, 6_000)));
-breaks(Rule.STALENESS_LIMIT);
-story.circumstances.add(new Suspension(span(0, 3_001)));
-holds();
-assertThat(story.check().excused()).extracting(Violation::rule).containsExactly(Rule.STALENESS_LIMIT);
-read.fresh();
-breaks(Rule.FRESH_IS_FRESH);
-}
-
+    @Test
+    void aSuspensionExcusesOnlyStalenessAndOnlyJustAfterIt() {
+        var read = story.call("cell-0", READ, 5_000, 5_010);
+        read.answer(40, "'g0':1", UNSEEN);
+        story.circumstances.add(new Suspension(span(0, 2_999)));
+        story.circumstances.add(new Suspension(span(4_000, 6_000)));
+        breaks(Rule.STALENESS_LIMIT);
+        story.circumstances.add(new Suspension(span(0, 3_001)));
+        holds();
+        assertThat(story.check().excused()).extracting(Violation::rule).containsExactly(Rule.STALENESS_LIMIT);
+        read.fresh();
+        breaks(Rule.FRESH_IS_FRESH);
+    }
 
     @Test
     void anUpdateIsNoLaterThanItsToken() {
@@ -328,11 +332,11 @@ breaks(Rule.FRESH_IS_FRESH);
     }
 
     private void secondPutIsStampedEarlier() {
-story.block("g1", 40, entry("cell-1", PUT));
-story.call("cell-1", PUT, 200, 300).answer(40, "'g1':2", "null");
-}
+        story.block("g1", 40, entry("cell-1", PUT));
+        story.call("cell-1", PUT, 200, 300).answer(40, "'g1':2", "null");
+    }
 
-/** Has cell-0 relay a value to cell-1, and returns the entry that would handle it. */
+    /** Has cell-0 relay a value to cell-1, and returns the entry that would handle it. */
     private String relay(String value, long stamp) {
         Relay relay = new Relay("a", value, List.of("cell-1"));
         story.block("g0", stamp, entry("cell-0", relay));

@@ -1,11 +1,11 @@
 package dev.stillframe.simulator.run;
 
-import dev.stillframe.history.probe.Step;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.history.Call;
 import dev.stillframe.history.Operation;
 import dev.stillframe.history.Reply;
 import dev.stillframe.history.probe.Argument;
+import dev.stillframe.history.probe.Step;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
@@ -107,7 +107,7 @@ final class Clients {
             if (answered) {
                 onAcknowledged.accept(placement.getOrDefault(cell, -1));
                 chase(cell);
-followUp(cell);
+                followUp(cell);
             }
             if (key != null && dice.chance(answered ? 0.08 : 0.7)) {
                 retry(cell, dice.chance(0.05) ? arguments.plainUpdate() : argument, key, attempt);
@@ -140,28 +140,41 @@ followUp(cell);
     }
 
     /** Updates another cell with no token, and then looks for that update without the first, in one read and in two. */
-private void followUp(String first) {
-String second = dice.pick(cells);
-if (stopped || second.equals(first) || !dice.chance(0.15)) { return; }
-recorder.send(nearTo(second), door -> new Call(door, second, arguments.plainUpdate(), null, null, "frame", deadlineMicros()), update -> {
-Reply.Position position = update.reply().position();
-if (position != null && !stopped) {
-var alone = new Argument.Walk(List.of("a"), null, List.of());
-var both = new Argument.Walk(List.of("a"), null, List.of(new Step(first, List.of("a"), null, List.of())));
-recorder.send(nearTo(second), door -> new Call(door, second, both, null, null, "frame", deadlineMicros()), _ -> {});
-recorder.send(nearTo(second), door -> new Call(door, first, alone, null, position.token(), "frame", deadlineMicros()), _ -> {});
-}
-});
-}
+    private void followUp(String first) {
+        String second = dice.pick(cells);
+        if (stopped || second.equals(first) || !dice.chance(0.15)) {
+            return;
+        }
+        recorder.send(
+                nearTo(second),
+                door -> new Call(door, second, arguments.plainUpdate(), null, null, "frame", deadlineMicros()),
+                update -> {
+                    Reply.Position position = update.reply().position();
+                    if (position != null && !stopped) {
+                        var alone = new Argument.Walk(List.of("a"), null, List.of());
+                        var both = new Argument.Walk(
+                                List.of("a"), null, List.of(new Step(first, List.of("a"), null, List.of())));
+                        recorder.send(
+                                nearTo(second),
+                                door -> new Call(door, second, both, null, null, "frame", deadlineMicros()),
+                                _ -> {});
+                        recorder.send(
+                                nearTo(second),
+                                door -> new Call(door, first, alone, null, position.token(), "frame", deadlineMicros()),
+                                _ -> {});
+                    }
+                });
+    }
 
-/** Often a node of the cell's own group, which serves it even when cut off from the rest. */
-private Machine nearTo(String cell) {
-return dice.pick(dice.chance(0.6) ? cluster.group(placement.getOrDefault(cell, 0)) : cluster.machines());
-}
+    /** Often a node of the cell's own group, which serves it even when cut off from the rest. */
+    private Machine nearTo(String cell) {
+        return dice.pick(dice.chance(0.6) ? cluster.group(placement.getOrDefault(cell, 0)) : cluster.machines());
+    }
 
-private void keepToken(Operation operation) {
+    private void keepToken(Operation operation) {
         Reply.Position position = operation.reply().position();
-if (position != null) { tokens.add(position.token());
+        if (position != null) {
+            tokens.add(position.token());
         }
     }
 

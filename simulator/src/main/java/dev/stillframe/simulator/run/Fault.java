@@ -37,10 +37,10 @@ public enum Fault {
     /** A group restarts unheard with its wall clocks far ahead, and then pulls every cluster clock along. */
     RETURN_FROM_THE_FUTURE,
     /** A group stays down for a while, and restarts unheard with wall clocks that say that no time has passed. */
-RETURN_FROM_THE_PAST,
-/** A machine, a group or any set of machines stops with its clocks, and may wake cut off from the rest. */
-SUSPENSION,
-CLOCK_DRIFT,
+    RETURN_FROM_THE_PAST,
+    /** A machine, a group or any set of machines stops with its clocks, and may wake cut off from the rest. */
+    SUSPENSION,
+    CLOCK_DRIFT,
     /** A group's clocks gain while other groups hear it late or not at all. */
     CLOCKS_APART,
     REDEPLOY

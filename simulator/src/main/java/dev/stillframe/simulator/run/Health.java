@@ -28,7 +28,7 @@ final class Health implements Observer {
     private final Spells<Calm> calms;
     private final Spells<String> freezes;
     private final List<List<Machine>> majorities = new ArrayList<>();
-    
+
     private Consumer<Machine> onJoin = _ -> {};
 
     Health(SimulatedCluster cluster) {
@@ -36,7 +36,7 @@ final class Health implements Observer {
         joined = new boolean[cluster.topology().nodes()];
         calms = new Spells<>(cluster.timeline());
         freezes = new Spells<>(cluster.timeline());
-        
+
         for (int group = 0; group < cluster.topology().groups(); group++) {
             majorities.add(List.of());
         }
@@ -44,7 +44,6 @@ final class Health implements Observer {
         pollJoins();
         // A new cluster has nothing to recover from.
         calms.backdate(SETTLE_MICROS);
-        
     }
 
     void onJoin(Consumer<Machine> listener) {
@@ -77,8 +76,6 @@ final class Health implements Observer {
                 .map(Machine::name)
                 .toList());
     }
-
-
 
     /** Whether every replica is in working order, and has been for long enough that every call must succeed. */
     boolean isWhollyCalm() {

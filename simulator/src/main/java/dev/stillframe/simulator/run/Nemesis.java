@@ -1,13 +1,13 @@
 package dev.stillframe.simulator.run;
 
-import java.util.ArrayList;
-import dev.stillframe.history.Span;
 import dev.stillframe.history.Circumstance;
+import dev.stillframe.history.Span;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
 import dev.stillframe.simulator.SimulatedCluster;
 import dev.stillframe.simulator.run.DiskDamage.Kind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -23,7 +23,7 @@ final class Nemesis implements Observer {
     private final DiskDamage damage;
     private final Set<Integer> everyone;
     private final List<Circumstance> suspensions = new ArrayList<>();
-private boolean outageOnAck;
+    private boolean outageOnAck;
     private boolean stopped;
 
     Nemesis(SimulatedCluster cluster, Plan plan, Health health, Dice dice) {
@@ -56,9 +56,11 @@ private boolean outageOnAck;
         health.reassess();
     }
 
-    List<Circumstance> circumstances() { return List.copyOf(suspensions); }
+    List<Circumstance> circumstances() {
+        return List.copyOf(suspensions);
+    }
 
-void acknowledged(int group) {
+    void acknowledged(int group) {
         if (outageOnAck && !stopped) {
             outageOnAck = false;
             cluster.group(group).forEach(Machine::cutPower);
@@ -151,13 +153,13 @@ void acknowledged(int group) {
                 members.forEach(Machine::start);
             }
             case RETURN_FROM_THE_PAST -> {
-long errorMicros = -dice.duration(100, DAY_MS);
-impose(cutWithin(cluster.machines(), members));
-members.forEach(Machine::cutPower);
-members.forEach(machine -> machine.clocks().misset(errorMicros));
-}
-case SUSPENSION -> suspend(dice.chance(0.5) ? members : someMachines(victim));
-case CLOCK_DRIFT -> victim.clocks().drift(dice.between(-MOST_DRIFT_PPM, MOST_DRIFT_PPM));
+                long errorMicros = -dice.duration(100, DAY_MS);
+                impose(cutWithin(cluster.machines(), members));
+                members.forEach(Machine::cutPower);
+                members.forEach(machine -> machine.clocks().misset(errorMicros));
+            }
+            case SUSPENSION -> suspend(dice.chance(0.5) ? members : someMachines(victim));
+            case CLOCK_DRIFT -> victim.clocks().drift(dice.between(-MOST_DRIFT_PPM, MOST_DRIFT_PPM));
             case CLOCKS_APART -> runAhead(members);
             case REDEPLOY ->
                 cluster.submitDeployment(
@@ -218,21 +220,24 @@ case CLOCK_DRIFT -> victim.clocks().drift(dice.between(-MOST_DRIFT_PPM, MOST_DRI
     }
 
     private void suspend(List<Machine> machines) {
-boolean unsigned = dice.chance(0.6);
-long fromMicros = cluster.timeline().nowMicros();
-machines.forEach(machine -> machine.suspend(unsigned, () -> {
-if (unsigned) { suspensions.add(new Circumstance.Suspension(new Span(fromMicros, cluster.timeline().nowMicros()))); }
-}));
-LinkFault cut = cutWithin(cluster.machines(), machines);
-long lengthMicros = faultMicros();
-if (dice.chance(0.6)) {
-cluster.network().add(cut);
-after(lengthMicros + faultMicros(), () -> cluster.network().remove(cut));
-}
-after(lengthMicros, () -> machines.forEach(Machine::resume));
-}
+        boolean unsigned = dice.chance(0.6);
+        long fromMicros = cluster.timeline().nowMicros();
+        machines.forEach(machine -> machine.suspend(unsigned, () -> {
+            if (unsigned) {
+                suspensions.add(new Circumstance.Suspension(
+                        new Span(fromMicros, cluster.timeline().nowMicros())));
+            }
+        }));
+        LinkFault cut = cutWithin(cluster.machines(), machines);
+        long lengthMicros = faultMicros();
+        if (dice.chance(0.6)) {
+            cluster.network().add(cut);
+            after(lengthMicros + faultMicros(), () -> cluster.network().remove(cut));
+        }
+        after(lengthMicros, () -> machines.forEach(Machine::resume));
+    }
 
-private void slowDown(Machine machine) {
+    private void slowDown(Machine machine) {
         long slownessMicros = dice.duration(10, 1_000);
         cluster.trace().note(() -> machine.name() + " has its disk slowed by up to " + slownessMicros / 1000 + " ms");
         machine.drive().slowBy(slownessMicros);

@@ -1,7 +1,5 @@
 package dev.stillframe.simulator.run;
 
-import java.nio.charset.StandardCharsets;
-import java.util.function.Function;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Consistency;
 import dev.stillframe.core.call.Failure;
@@ -14,12 +12,14 @@ import dev.stillframe.history.Reply;
 import dev.stillframe.history.Span;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Sends the clients' calls, and keeps each with its reply. */
 final class Recorder {
@@ -33,9 +33,11 @@ final class Recorder {
     }
 
     /** {@code call} is given the name of the node. */
-void send(Machine machine, Function<String, Call> call, Consumer<Operation> done) { send(machine, call.apply(machine.name()), done); }
+    void send(Machine machine, Function<String, Call> call, Consumer<Operation> done) {
+        send(machine, call.apply(machine.name()), done);
+    }
 
-void send(Machine machine, Call call, Consumer<Operation> done) {
+    void send(Machine machine, Call call, Consumer<Operation> done) {
         int id = calls++;
         long sentMicros = cluster.timeline().nowMicros();
         unanswered.put(id, call);
@@ -77,7 +79,13 @@ void send(Machine machine, Call call, Consumer<Operation> done) {
     private static Reply reply(Response response) {
         return switch (response) {
             case Answer answer -> Reply.Answered.parse(answer.json());
-            case Failure failure -> new Reply.Failed(failure.code().label(), failure.message(), failure.position() == null ? null : Reply.Position.parse(failure.position().getBytes(StandardCharsets.UTF_8)));
+            case Failure failure ->
+                new Reply.Failed(
+                        failure.code().label(),
+                        failure.message(),
+                        failure.position() == null
+                                ? null
+                                : Reply.Position.parse(failure.position().getBytes(StandardCharsets.UTF_8)));
         };
     }
 }

@@ -85,7 +85,7 @@ public final class Run {
         Map<String, Integer> placement = cluster.machine(0).replica().status().services();
         LogWatch logs = new LogWatch(cluster, violations::add);
         Health health = new Health(cluster);
-        
+
         Nemesis nemesis = new Nemesis(cluster, plan, health, dice.split());
         Clients clients = new Clients(cluster, plan, placement, recorder, dice.split(), nemesis::acknowledged);
 

@@ -31,8 +31,6 @@ final class Spells<T> {
         facts.forEach(fact -> open.putIfAbsent(fact, timeline.nowMicros()));
     }
 
-
-
     boolean haveAllLasted(long micros) {
         return open.values().stream().allMatch(fromMicros -> fromMicros + micros <= timeline.nowMicros());
     }

@@ -58,25 +58,60 @@ class PlantedBugsTest {
                     "propose/Replies.java",
                     "hold.release(held.element().stamp())",
                     "held.element().stamp() <= ownSeal"),
-            new PlantedBug("A hold waits for a silent group", "frame/Hold.java", "seal < overdue ? released : Math.min(released, seal)", "Math.min(released, seal)"),
-new PlantedBug("A reply without a seal leaves no doubt", "frame/Hold.java", "Math.max(doubts[group], stamp)", "0"),
-new PlantedBug("A new leader forgets the doubts of the last", "frame/Hold.java", "this.doubt = inherited;", ""),
-new PlantedBug("A word is not confirmed by a majority", "frame/Horizon.java", "followedAt >= pulseAt ||", "pulseAt > 0 ||"),
-new PlantedBug("A word claims a seal that was not heard", "frame/Hold.java", "Math.min(heard, table.sealed(group))", "heard"),
-new PlantedBug("A read takes a lack of doubt for order", "frame/Choice.java", "&& View.latestInOrder(groups, words) >= frame", ""),
-new PlantedBug("A token carries no order to another group", "frame/Choice.java", "if (token == 0)", "if (token >= 0)"),
-new PlantedBug("A word from before an anchor dates a group", "frame/Anchors.java", "word.heardOf(anchor.group()) > anchor.sealed()", "word.sealed() > 0"),
-new PlantedBug("An update's reads are not checked for order", "propose/Trial.java", "return verdict == Verdict.STAND;", "return verdict != Verdict.RUN;"),
-new PlantedBug("A jump of the wall clock is no sign of a suspension", "frame/Frames.java", "JUMP_MICROS = 100_000;", "JUMP_MICROS = Long.MAX_VALUE;"),
-new PlantedBug(
+            new PlantedBug(
+                    "A hold waits for a silent group",
+                    "frame/Hold.java",
+                    "seal < overdue ? released : Math.min(released, seal)",
+                    "Math.min(released, seal)"),
+            new PlantedBug(
+                    "A reply without a seal leaves no doubt", "frame/Hold.java", "Math.max(doubts[group], stamp)", "0"),
+            new PlantedBug(
+                    "A new leader forgets the doubts of the last", "frame/Hold.java", "this.doubt = inherited;", ""),
+            new PlantedBug(
+                    "A word is not confirmed by a majority",
+                    "frame/Horizon.java",
+                    "followedAt >= pulseAt ||",
+                    "pulseAt > 0 ||"),
+            new PlantedBug(
+                    "A word claims a seal that was not heard",
+                    "frame/Hold.java",
+                    "Math.min(heard, table.sealed(group))",
+                    "heard"),
+            new PlantedBug(
+                    "A read takes a lack of doubt for order",
+                    "frame/Choice.java",
+                    "&& View.latestInOrder(groups, words) >= frame",
+                    ""),
+            new PlantedBug(
+                    "A token carries no order to another group",
+                    "frame/Choice.java",
+                    "if (token == 0)",
+                    "if (token >= 0)"),
+            new PlantedBug(
+                    "A word from before an anchor dates a group",
+                    "frame/Anchors.java",
+                    "word.heardOf(anchor.group()) > anchor.sealed()",
+                    "word.sealed() > 0"),
+            new PlantedBug(
+                    "An update's reads are not checked for order",
+                    "propose/Trial.java",
+                    "return verdict == Verdict.STAND;",
+                    "return verdict != Verdict.RUN;"),
+            new PlantedBug(
+                    "A jump of the wall clock is no sign of a suspension",
+                    "frame/Frames.java",
+                    "JUMP_MICROS = 100_000;",
+                    "JUMP_MICROS = Long.MAX_VALUE;"),
+            new PlantedBug(
                     "A path may be one call too deep",
                     "chain/Chain.java",
                     "call.depth > limits()",
                     "call.depth - 1 > limits()"),
-            new PlantedBug("A read ignores its token", "frame/Frames.java", "new Choice(this, token,", "new Choice(this, 0,"),
-new PlantedBug("A fresh read is only recent", "frame/Frames.java", "fresh || suspended ?", "suspended ?"),
-new PlantedBug("A frame ignores the staleness limit", "frame/Frames.java", "/ 100 * 99", "* 2"),
-new PlantedBug(
+            new PlantedBug(
+                    "A read ignores its token", "frame/Frames.java", "new Choice(this, token,", "new Choice(this, 0,"),
+            new PlantedBug("A fresh read is only recent", "frame/Frames.java", "fresh || suspended ?", "suspended ?"),
+            new PlantedBug("A frame ignores the staleness limit", "frame/Frames.java", "/ 100 * 99", "* 2"),
+            new PlantedBug(
                     "A changed row stays in the cache",
                     "fetch/Feed.java",
                     "cache.changed(group, hash, block.stamp());",

@@ -107,7 +107,7 @@ class ChainedUpdateTest {
     }
 
     @Test
-    void itsReadsStartOnArrivalSoItGetsIntoTheSameBlockAsAPlainUpdate() {
+    void itReadsAtThePlainUpdatesStampAndGetsIntoTheNextBlock() {
         Stage slowBlocks = new Stage(JAR, 3, Limits.DEFAULTS.with(Limit.BLOCK_INTERVAL_MS, 50));
         slowBlocks.update(3, "rates.set", 7).result();
         slowBlocks.await(slowBlocks.startUpdate(0, "till.rated", "'a'", null));
@@ -116,8 +116,10 @@ class ChainedUpdateTest {
         Stage.Reply plain = slowBlocks.startUpdate(0, "till.plain", "'b'", null);
 
         assertThat(slowBlocks.await(chained).outcome()).isEqualTo("14");
-        assertThat(chained.body().required("heights"))
-                .isEqualTo(slowBlocks.await(plain).body().get("heights"));
+        assertThat(chained.body().required("read_frame"))
+                .isEqualTo(slowBlocks.await(plain).body().get("frame"));
+        assertThat(chained.body().at("/heights/g0").asLong())
+                .isEqualTo(plain.body().at("/heights/g0").asLong() + 1);
     }
 
     @Test

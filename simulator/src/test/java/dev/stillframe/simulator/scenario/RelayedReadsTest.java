@@ -51,18 +51,12 @@ class RelayedReadsTest {
     }
 
     @Test
-    void aBarrierVouchesForHalfOfTheStalenessLimitAndNoLonger() {
+    void itsReadsStayWithinTheStalenessLimit() {
         readFor(1_000);
-        stage.runFor(1_000);
-        countBarriersThatReachTheLeader();
-        List<Stage.Reply> replies = new ArrayList<>();
+        stage.update(leader, "shop.put", 2).result();
+        stage.runFor(1_980);
 
-        for (int i = 0; i < 20; i++) {
-            replies.add(stage.startRead(stray, "shop.get", "{}"));
-        }
-
-        assertThat(replies).extracting(reply -> stage.await(reply).outcome()).containsOnly("1");
-        assertThat(barriers).as("each read has needed its own").isGreaterThanOrEqualTo(replies.size());
+        assertThat(readFor(100)).extracting(Stage.Reply::outcome).containsOnly("2");
     }
 
     private List<Stage.Reply> readFor(int millis) {

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** What a node that serves reads asks of leaders: to be kept informed, and to confirm their seals when a read waits. */
-final class Inquiries {
+final class Questions {
     static final long LISTEN_MICROS = 250_000;
     private static final long UNANSWERED_MICROS = 40_000;
     /** The least time between questions to one group, which all waiting reads share. */
@@ -33,7 +33,7 @@ final class Inquiries {
     private int away = Topology.NO_GROUP;
     private long awayUntil;
 
-    Inquiries(Node node, Horizon horizon) {
+    Questions(Node node, Horizon horizon) {
         this.node = node;
         this.horizon = horizon;
         this.nonce = node.host().random().nextLong();
