@@ -1,7 +1,7 @@
 /**
  * @typedef {object} Vitals
  * @property {number} at_us
- * @property {"leader" | "follower" | "recovering"} role
+ * @property {"leader" | "follower" | "recovering" | "reader"} role
  * @property {number} term
  * @property {number} height
  * @property {number} lag_ms
@@ -13,9 +13,9 @@
  * @property {string[]} warnings
  */
 
-/** @typedef {{id: string, vitals?: Vitals}} Replica */
+/** @typedef {{id: string, reader: boolean, vitals?: Vitals}} Replica */
 /** @typedef {{name: string, shards: string[], nodes: Replica[]}} Group */
-/** @typedef {{node: string, applications: Record<string, string>, groups: Group[]}} Survey */
+/** @typedef {{node: string, applications: Record<string, string>, groups: Group[], readers: Replica[]}} Survey */
 
 /**
  * @typedef {object} Call
@@ -79,4 +79,9 @@ async function request(path, body = null, headers = {}) {
   const json = await response.json();
   if (!response.ok) throw new Refusal(json.error);
   return json;
+}
+
+/** @param {Survey} survey */
+export function nodesOf({ groups, readers }) {
+  return [...groups.flatMap((group) => group.nodes), ...readers];
 }

@@ -1,25 +1,35 @@
-/** @import {Group, Replica} from "./api.js" */
+/** @import {Group, Replica, Survey} from "./api.js" */
 import { bar, count, el, show } from "./dom.js";
 
 /** An idle group seals every 250 ms, so a lag of about that is no trouble. */
 const TROUBLING_LAG_MS = 1000;
 
-/** @param {Group[]} groups */
-export function showGroups(groups) {
-  show("groups", ...groups.map(card));
+/** @param {Survey} survey */
+export function showGroups({ groups, readers }) {
+  show("groups", ...groups.map(card), ...(readers.length > 0 ? [readersCard(readers)] : []));
+}
+
+/** @param {Replica[]} readers */
+function readersCard(readers) {
+  const ready = readers.filter((node) => node.vitals?.ready).length;
+  const health = el("span", `health ${ready === readers.length ? "good" : "warn"}`, `${ready} ready`);
+  const title = el("h2", "", "Readers", health, el("small", "", "no vote"));
+  return el("article", "panel", title, ...readers.map(row), ...warningsOf(readers));
+}
+
+/** @param {Replica[]} nodes */
+function warningsOf(nodes) {
+  return nodes.flatMap(({ id, vitals }) => vitals?.warnings.map((text) => el("p", "warn", `${id}: ${text}`)) ?? []);
 }
 
 /** @param {Group} group */
 function card(group) {
   const term = Math.max(0, ...group.nodes.map((node) => node.vitals?.term ?? 0));
   const [health, tone] = healthOf(group);
-  const warnings = group.nodes.flatMap(
-    ({ id, vitals }) => vitals?.warnings.map((text) => el("p", "warn", `${id}: ${text}`)) ?? [],
-  );
   const shards = el("p", "shards", group.shards.join(", ") || "No services");
   shards.title = shards.textContent;
   const title = el("h2", "", group.name, el("span", `health ${tone}`, health), el("small", "", `term ${term}`));
-  return el("article", "panel", title, ...group.nodes.map(row), ...warnings, shards);
+  return el("article", "panel", title, ...group.nodes.map(row), ...warningsOf(group.nodes), shards);
 }
 
 /**
@@ -33,13 +43,14 @@ function healthOf({ nodes }) {
 }
 
 /** @param {Replica} replica */
-function row({ id, vitals }) {
+function row({ id, reader, vitals }) {
   if (!vitals) return el("div", "node", el("span", "", id), el("span", "dot bad", "no answer"));
   const tone = !vitals.ready ? "warn" : vitals.role === "leader" ? "good" : "quiet";
-  const height = el("span", "number", `#${vitals.height}`);
+  const role = reader && vitals.role === "follower" ? "reader" : vitals.role;
+  const height = el("span", "number", vitals.role === "reader" ? "" : `#${vitals.height}`);
   height.title = "Certified height";
   const lag = el("span", "number quiet", `${count(vitals.lag_ms)} ms`);
   lag.title = "Lag behind the cluster clock";
   const lagBar = bar(vitals.lag_ms < TROUBLING_LAG_MS ? "good" : "warn", 0, vitals.lag_ms / TROUBLING_LAG_MS);
-  return el("div", "node", el("span", "", id), el("span", `dot ${tone}`, vitals.role), height, lagBar, lag);
+  return el("div", "node", el("span", "", id), el("span", `dot ${tone}`, role), height, lagBar, lag);
 }

@@ -18,7 +18,7 @@ async function refresh() {
   show("applications", ...applications.map((application) => el("span", "chip", application)));
   show("connection", el("span", "dot good", `Live, from ${cluster.node}`));
   showOverview(cluster);
-  showGroups(cluster.groups);
+  showGroups(cluster);
   page.hidden = false;
   page.classList.remove("stale");
   if (listed !== applications.join()) {

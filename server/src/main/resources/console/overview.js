@@ -1,4 +1,5 @@
 /** @import {Survey} from "./api.js" */
+import { nodesOf } from "./api.js";
 import { bar, count, el, show } from "./dom.js";
 import { Traffic } from "./traffic.js";
 
@@ -17,7 +18,7 @@ const histories = new Map();
  */
 export function showOverview(survey) {
   traffic.add(survey);
-  const nodes = survey.groups.flatMap((group) => group.nodes);
+  const nodes = nodesOf(survey);
   const ready = nodes.filter((node) => node.vitals?.ready).length;
   const lag = Math.max(0, ...nodes.map((node) => node.vitals?.lag_ms ?? 0));
   const answered = traffic.perSecond(({ reads, updates }) => ({ reads, updates }));

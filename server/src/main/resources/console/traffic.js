@@ -1,4 +1,5 @@
 /** @import {Survey, Vitals} from "./api.js" */
+import { nodesOf } from "./api.js";
 
 /** @typedef {(vitals: Vitals) => Record<string, number>} Counts */
 
@@ -12,7 +13,7 @@ export class Traffic {
 
   /** @param {Survey} survey */
   add(survey) {
-    for (const { id, vitals } of survey.groups.flatMap((group) => group.nodes)) {
+    for (const { id, vitals } of nodesOf(survey)) {
       if (!vitals) {
         this.#samples.delete(id);
         continue;

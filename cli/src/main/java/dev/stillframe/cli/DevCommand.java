@@ -26,26 +26,30 @@ final class DevCommand implements Callable<Integer> {
     @Nullable
     Integer heapMegabytes;
 
-    @Option(names = "--allow-faults", description = "Let the admin inject network and disk faults.")
-    boolean allowFaults;
+    @Mixin
+    TuningOptions tuning = new TuningOptions();
 
     @Override
     public Integer call() throws InterruptedException {
         ClusterFolder folder = ClusterFolder.exists(shape.dir)
                 ? ClusterFolder.open(shape.dir)
-                : shape.plan(List.of("127.0.0.1"), ShapeOptions.USUAL).create(shape.dir);
+                : shape.plan(List.of("127.0.0.1"), List.of(), List.of(), ShapeOptions.USUAL)
+                        .create(shape.dir);
         ClusterConfig config = folder.config();
         shape.requireMatch(config);
         if (!config.members().stream().map(Member::host).allMatch(Member::isLoopback)) {
             throw new ClusterException(shape.dir + " has nodes on other hosts. Start each with `stillframe node`");
         }
         int heap = heapMegabytes != null ? heapMegabytes : Foreground.heapShareMegabytes(folder);
-        try (LocalCluster cluster = Foreground.start(folder, new LocalCluster.Options(heap, allowFaults), () -> {})) {
+        var options = new LocalCluster.Options(heap, tuning.allowFaults)
+                .withStoreMegabytes(tuning.storeMegabytes())
+                .withLinkDelayMicros(tuning.linkDelayMicros());
+        try (LocalCluster cluster = Foreground.start(folder, options, () -> {})) {
             System.out.printf(
                     "ready: %d groups of %d at %s (logs in %s; Ctrl-C stops it)%n",
-                    config.topology().groups(),
+                    config.topology().groupNumbers().size(),
                     config.topology().replicas(),
-                    config.url(config.member(0)),
+                    config.url(config.members().getFirst()),
                     cluster.logFile(0).getParent());
             Foreground.watch(cluster);
         }

@@ -4,12 +4,16 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.LocalCluster;
+import dev.stillframe.cluster.Member;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 
 /** A local cluster that lives as long as the command that started it. */
 final class Foreground {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
     private Foreground() {}
 
     static int heapShareMegabytes(ClusterFolder folder) {
@@ -27,22 +31,33 @@ final class Foreground {
         return Progress.during("starting " + folder.config().members().size() + " nodes", cluster::startAll);
     }
 
-    /** Reports nodes that exit, and leaves them down: killing one is a way to try the cluster out. */
+    /**
+     * Starts the nodes that commands add. Reports those that exit, and leaves them down: killing one is a way to try the
+     * cluster out.
+     */
     static void watch(LocalCluster cluster) throws InterruptedException {
         var reported = new HashSet<Integer>();
-        int nodes = cluster.folder().config().members().size();
-        while (reported.size() < nodes) {
-            Thread.sleep(Duration.ofSeconds(1));
-            for (int node = 0; node < nodes; node++) {
-                if (cluster.exitedUnplanned(node) && reported.add(node)) {
+        while (!reported.containsAll(cluster.folder().config().topology().nodeNumbers())) {
+            Thread.sleep(POLL_INTERVAL);
+            follow(cluster).forEach(added -> reported.remove(added.node()));
+            for (Member member : cluster.folder().config().members()) {
+                if (cluster.exitedUnplanned(member.node()) && reported.add(member.node())) {
                     System.err.printf(
                             "%s has exited; see %s. To bring it back: stillframe node %s%n",
-                            cluster.folder().config().member(node).id(),
-                            cluster.logFile(node),
-                            cluster.folder().node(node).path());
+                            member.id(),
+                            cluster.logFile(member.node()),
+                            cluster.folder().node(member.node()).path());
                 }
             }
         }
         throw new ClusterException("every node has exited");
+    }
+
+    private static List<Member> follow(LocalCluster cluster) {
+        try {
+            return cluster.follow();
+        } catch (ClusterException _) {
+            return List.of(); // Someone is editing the file, and the nodes' logs say what is wrong with it.
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.stillframe.cli;
 
 import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.core.cluster.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -13,7 +14,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
         name = "stillframe",
         description = "Runs replicated Java services whose reads see one still frame of the whole cluster.",
-        version = "Stillframe 0.1.0",
+        versionProvider = Main.Release.class,
         mixinStandardHelpOptions = true,
         sortOptions = false,
         usageHelpWidth = 100,
@@ -25,6 +26,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DevCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            BootstrapCommand.class,
             DeployCommand.class,
             DropCommand.class,
             MessagesCommand.class,
@@ -38,12 +40,23 @@ import picocli.CommandLine.UnmatchedArgumentException;
             KeyCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            ReaderCommand.class,
+            GroupCommand.class,
+            ReplicasCommand.class,
+            UpgradeCommand.class,
             ReplaceCommand.class,
             ForceElectionCommand.class,
             PrepareCommand.class,
         })
 public final class Main {
     private Main() {}
+
+    static final class Release implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"Stillframe " + Version.release()};
+        }
+    }
 
     public static void main(String[] arguments) {
         // Many nodes may start at once, and none of them needs the other commands to be inspected.

@@ -2,10 +2,13 @@ package dev.stillframe.cli;
 
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.ClusterPlan;
+import dev.stillframe.cluster.Member;
 import dev.stillframe.core.cluster.Topology;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -22,24 +25,43 @@ final class NewClusterOptions {
             description = "Where the nodes run. A host may hold many. Default: loopback.")
     List<String> hosts = List.of();
 
+    @Option(
+            names = "--reader-hosts",
+            split = ",",
+            paramLabel = "HOST[@SITE]",
+            description = "Run the readers on these hosts, as nodes with no vote. One on each, unless --readers says.")
+    List<String> readerHosts = new ArrayList<>();
+
+    @Option(
+            names = "--name",
+            split = ",",
+            paramLabel = "NAME",
+            description = "A further name for every node's certificate, such as a load balancer's. Turns TLS on.")
+    List<String> names = new ArrayList<>();
+
     void write(Topology unlessGiven, String doing, BiFunction<ClusterPlan, Path, ClusterFolder> writer) {
-        ClusterPlan plan = shape.plan(hosts, unlessGiven);
+        ClusterPlan plan = shape.plan(hosts, readerHosts, names, unlessGiven);
         describe(
                 plan,
-                Progress.during(
-                        doing + " for " + plan.topology().nodes() + " nodes", () -> writer.apply(plan, shape.dir)));
+                Progress.during(doing + " for " + plan.ports() / 2 + " nodes", () -> writer.apply(plan, shape.dir)));
     }
 
     private static void describe(ClusterPlan plan, ClusterFolder folder) {
         System.out.printf(
                 "Made %d groups of %d in %s, on ports %d to %d, %s.%n",
-                plan.topology().groups(),
+                folder.config().topology().groupNumbers().size(),
                 plan.topology().replicas(),
                 folder.path(),
                 plan.firstPort(),
-                plan.firstPort() + 2 * plan.topology().nodes() - 1,
+                plan.firstPort() + plan.ports() - 1,
                 plan.tls() ? "with TLS and keys" : "on loopback without TLS");
+        if (!folder.config().readers().isEmpty()) {
+            System.out.println(folder.config().readers().stream()
+                    .map(Member::id)
+                    .collect(Collectors.joining(", ", "Readers: ", ".")));
+        }
         System.out.println("A node's host needs cluster.toml, and the node's folder beside it. Start it there with:");
-        System.out.println("  stillframe node " + folder.node(0).path());
+        System.out.println("  stillframe node "
+                + folder.node(folder.config().members().getFirst().node()).path());
     }
 }

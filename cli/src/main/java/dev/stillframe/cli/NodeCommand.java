@@ -1,23 +1,25 @@
 package dev.stillframe.cli;
 
 import dev.stillframe.server.NodeMain;
+import dev.stillframe.server.NodeOptions;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "node",
-        description = "Runs one replica. SIGTERM stops it cleanly.",
+        description = "Runs one node. SIGTERM stops it cleanly.",
         footer = "Extra JVM flags, such as -Xmx2g, go in STILLFRAME_JAVA_OPTS.",
         mixinStandardHelpOptions = true)
 final class NodeCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FOLDER", description = "The node's folder, such as DIR/g0-r0.")
     Path folder = Path.of("");
 
-    @Option(names = "--allow-faults", description = "Let the admin inject network and disk faults. For tests.")
-    boolean allowFaults;
+    @Mixin
+    TuningOptions tuning = new TuningOptions();
 
     @Option(
             names = "--exit-with-input",
@@ -29,7 +31,9 @@ final class NodeCommand implements Callable<Integer> {
         if (exitWithInput) {
             NodeMain.exitWithInput();
         }
-        NodeMain.run(folder, allowFaults);
+        NodeMain.run(
+                folder,
+                new NodeOptions(tuning.allowFaults, (long) tuning.storeMegabytes() << 20, tuning.linkDelayMicros()));
         return 0;
     }
 }

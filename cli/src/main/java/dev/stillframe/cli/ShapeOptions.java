@@ -27,6 +27,14 @@ final class ShapeOptions {
     Integer replicas;
 
     @Option(
+            names = "--readers",
+            paramLabel = "N",
+            description =
+                    "Nodes that keep every group's rows, and serve reads. Followers take the role, and any more have no vote. Default: one for every 8 hosts, from 2 to 24.")
+    @Nullable
+    Integer readers;
+
+    @Option(
             names = "--port",
             paramLabel = "P",
             description = "The first port. Each node takes one for HTTP, and then each takes one for links."
@@ -37,16 +45,24 @@ final class ShapeOptions {
     @Option(names = "--tls", description = "Use TLS and client keys even on loopback.")
     boolean tls;
 
-    ClusterPlan plan(List<String> hosts, Topology unlessGiven) {
-        var topology = new Topology(
+    ClusterPlan plan(List<String> hosts, List<String> readerHosts, List<String> names, Topology unlessGiven) {
+        Topology topology = ClusterPlan.shape(
                 Objects.requireNonNullElse(groups, unlessGiven.groups()),
-                Objects.requireNonNullElse(replicas, unlessGiven.replicas()));
-        return new ClusterPlan(topology, Objects.requireNonNullElse(port, 7000), hosts, tls, Limits.DEFAULTS);
+                Objects.requireNonNullElse(replicas, unlessGiven.voting()));
+        return new ClusterPlan(
+                topology,
+                Objects.requireNonNullElse(port, 7000),
+                hosts,
+                tls,
+                Limits.DEFAULTS,
+                new ClusterPlan.Readers(readers, readerHosts),
+                names);
     }
 
     /** Refuses options that an existing cluster contradicts. */
     void requireMatch(ClusterConfig config) {
-        requireMatch("--groups", groups, config.topology().groups());
+        requireMatch("--groups", groups, config.topology().groupNumbers().size());
+        requireMatch("--readers", readers, config.topology().readers().size());
         requireMatch("--replicas", replicas, config.topology().replicas());
         requireMatch("--port", port, config.member(0).httpPort());
         if (tls && !config.tls()) {

@@ -17,17 +17,21 @@ import java.util.function.Function;
 
 /** Every node's status, put together for a program or for a person. */
 record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
-    private static final String ROW = "%-9s %-11s %6s %10s %8s  %s";
+    private static final String ROW = "%-10s %-11s %6s %10s %8s  %-6s %-8s %s";
 
     ObjectNode json() {
         ObjectNode report = JsonNodeFactory.instance.objectNode();
+        report.put("epoch", config.topology().epoch())
+                .put("cluster_version", config.topology().version());
         var list = report.putArray("nodes");
         for (NodeStatus node : nodes) {
             Member member = node.member();
             ObjectNode entry = list.addObject()
                     .put("id", member.id())
-                    .put("group", Topology.groupName(config.topology().groupOf(member.node())))
-                    .put("url", config.url(member).toString());
+                    .put("group", groupOf(node) == Topology.NO_GROUP ? null : Topology.groupName(groupOf(node)))
+                    .put("url", config.url(member).toString())
+                    .put("reader", config.topology().isReader(member.node()))
+                    .putNull("version");
             if (member.site() != null) {
                 entry.put("site", member.site());
             }
@@ -41,16 +45,14 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
 
     String text() {
         var lines = new ArrayList<String>();
-        lines.add(ROW.formatted("NODE", "ROLE", "TERM", "HEIGHT", "LAG", "URL"));
+        lines.add(ROW.formatted("NODE", "ROLE", "TERM", "HEIGHT", "LAG", "READER", "VERSION", "URL"));
         nodes.forEach(node -> lines.add(row(node)));
         lines.add("");
         applications().forEach((name, version) -> lines.add("application " + name + ", version " + version));
         Map<String, String> services = services();
-        for (int group = 0; group < config.topology().groups(); group++) {
+        for (int group : config.topology().groupNumbers()) {
             String name = Topology.groupName(group);
-            List<NodeStatus> replicas = config.membersOf(group).stream()
-                    .map(member -> nodes.get(member.node()))
-                    .toList();
+            List<NodeStatus> replicas = nodesOf(group);
             lines.add(name + ": " + verdict(replicas));
             String placed = services.keySet().stream()
                     .filter(service -> name.equals(services.get(service)))
@@ -58,12 +60,52 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
             if (!placed.isEmpty()) {
                 lines.add("  services: " + placed);
             }
-            for (NodeStatus replica : replicas) {
-                remarksOn(replica)
-                        .forEach(warning -> lines.add("  " + replica.member().id() + ": " + warning));
-            }
+            lines.addAll(remarksOn(replicas));
         }
+        List<NodeStatus> readers = nodes.stream().filter(this::isReader).toList();
+        if (!readers.isEmpty()) {
+            long ready = readers.stream().filter(NodeStatus::isReady).count();
+            lines.add("readers: " + ready + " of " + readers.size() + " ready"
+                    + (ready == 0 ? ", so the other nodes serve reads themselves" : ""));
+            lines.addAll(remarksOn(nodesOf(Topology.NO_GROUP)));
+        }
+        lines.addAll(advice());
         return String.join("\n", lines);
+    }
+
+    private List<String> advice() {
+        var lines = new ArrayList<String>();
+        Topology topology = config.topology();
+        if (nodes.stream().anyMatch(node -> node.epoch() > topology.epoch())) {
+            lines.add("This cluster.toml is out of date: the cluster has changed since. Get the latest copy.");
+        } else if (!config.changes().unfinished().isEmpty()) {
+            lines.add("`stillframe " + config.changes().unfinished()
+                    + "` has not finished. If it is not running, run it again.");
+        }
+        if (nodes.stream().allMatch(node -> node.newestVersion() > topology.version())) {
+            lines.add(
+                    "Every node runs a newer release. `stillframe upgrade` puts it to use, and rules out going back.");
+        }
+        return lines;
+    }
+
+    private List<NodeStatus> nodesOf(int group) {
+        return nodes.stream().filter(node -> groupOf(node) == group).toList();
+    }
+
+    private int groupOf(NodeStatus node) {
+        return config.topology().groupOf(node.member().node());
+    }
+
+    private boolean isReader(NodeStatus node) {
+        return config.topology().isReader(node.member().node());
+    }
+
+    private static List<String> remarksOn(List<NodeStatus> some) {
+        return some.stream()
+                .flatMap(node -> remarksOn(node).stream()
+                        .map(remark -> "  " + node.member().id() + ": " + remark))
+                .toList();
     }
 
     private static List<String> remarksOn(NodeStatus node) {
@@ -74,12 +116,15 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
 
     private String row(NodeStatus node) {
         boolean up = !node.isDown();
+        boolean votes = up && groupOf(node) != Topology.NO_GROUP;
         return ROW.formatted(
                 node.member().id(),
                 node.role(),
-                up ? node.term() : "-",
-                up ? node.height() : "-",
+                votes ? node.term() : "-",
+                votes ? node.height() : "-",
                 up ? node.json().path("lag_ms").asLong() + " ms" : "-",
+                isReader(node) ? "yes" : "",
+                node.json().path("version").asText("-"),
                 config.url(node.member()));
     }
 
@@ -89,6 +134,9 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
         String counts = up + " of " + replicas.size() + " replicas answer, " + ready + " ready";
         if (up < config.topology().majority()) {
             return "STUCK: " + counts + ", and it needs " + config.topology().majority() + ". Start the others";
+        }
+        if (replicas.stream().allMatch(NodeStatus::isEmpty)) {
+            return "STUCK: every replica's disk is empty. If this is the group's first start, run `stillframe bootstrap`. If not, mount its disks, or `stillframe restore`";
         }
         if (replicas.stream().noneMatch(NodeStatus::isLeader)) {
             return "STUCK: no leader; " + counts;

@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +55,18 @@ public final class AdminClient implements AutoCloseable {
         http = (config.tls() ? builder.sslContext(folder.sslContext()) : builder).build();
     }
 
-    /** Every node's status, by node number. */
+    private AdminClient(ClusterConfig config, String key, HttpClient http) {
+        this.config = config;
+        this.key = key;
+        this.http = http;
+    }
+
+    /** The same connections, for a cluster that has changed. Closing either closes both. */
+    public AdminClient with(ClusterConfig changed) {
+        return new AdminClient(changed, key, http);
+    }
+
+    /** Every node's status, in the order of their numbers. */
     public List<NodeStatus> status() {
         return status(config.members());
     }
@@ -161,6 +174,32 @@ public final class AdminClient implements AutoCloseable {
                 node,
                 request(node, "/v1/admin/roster").POST(BodyPublishers.ofByteArray(roster.toBytes())),
                 STATUS_TIMEOUT);
+    }
+
+    /** Returns the nodes that could not be told, each with its name and the reason. */
+    Map<Integer, String> announceToAll(List<Member> members, Roster roster) {
+        var untold = new TreeMap<Integer, String>();
+        members.stream()
+                .gather(Gatherers.mapConcurrent(
+                        SIDE_BY_SIDE, (Member member) -> Map.entry(member, tryAnnounce(member, roster))))
+                .forEach(told -> told.getValue()
+                        .ifPresent(reason ->
+                                untold.put(told.getKey().node(), told.getKey().id() + ": " + reason)));
+        return untold;
+    }
+
+    private Optional<String> tryAnnounce(Member member, Roster roster) {
+        try {
+            announce(member.node(), roster);
+            return Optional.empty();
+        } catch (ClusterException e) {
+            return Optional.of(ClusterException.reason(e));
+        }
+    }
+
+    /** What a new group starts with. */
+    byte[] founding(int node) {
+        return succeed(node, request(node, "/v1/admin/founding"), DEPLOY_TIMEOUT);
     }
 
     /** Replaces the node's faults. */

@@ -15,6 +15,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -66,17 +67,27 @@ final class Authority {
                 StandardOpenOption.DSYNC);
     }
 
+    static void requireName(String name) {
+        if (!Member.isHost(name.replaceFirst("^\\*\\.(?=.*[A-Za-z])", ""))) {
+            throw new ClusterException(
+                    "'" + name + "' is not a host name, a name such as *.example.com or an IP address");
+        }
+    }
+
     /** Gives a node a key, and a certificate for its host that serves for HTTP and for both ends of a link. */
     void issue(NodeFolder folder) throws IOException, GeneralSecurityException {
         KeyPair nodeKeys = newKeys();
-        String host = folder.member().host();
-        var address = new GeneralName(Member.literal(host) == null ? GeneralName.dNSName : GeneralName.iPAddress, host);
+        GeneralName[] names = Stream.concat(Stream.of(folder.member().host()), folder.config().names().stream())
+                .distinct()
+                .map(host -> new GeneralName(
+                        Member.literal(host) == null ? GeneralName.dNSName : GeneralName.iPAddress, host))
+                .toArray(GeneralName[]::new);
         var purposes = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         String issued = sign(draft(new X500Name("CN=" + folder.member().id()), nodeKeys.getPublic())
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(address)));
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)));
         PrivateFile.write(folder.tlsKey(), privatePem(nodeKeys));
         PrivateFile.write(folder.tlsCertificate(), issued);
         PrivateFile.write(folder.authorityCertificate(), certificate);

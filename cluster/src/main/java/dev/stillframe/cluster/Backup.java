@@ -4,9 +4,10 @@ import dev.stillframe.core.backup.ChannelAudit;
 import dev.stillframe.core.backup.Restoration;
 import dev.stillframe.core.checkpoint.Checkpoint;
 import dev.stillframe.core.checkpoint.CheckpointFile;
-import dev.stillframe.core.checkpoint.Checkpoints;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.Seat;
 import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.cluster.Version;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.wire.MalformedException;
 import dev.stillframe.core.wire.Sha256;
@@ -17,16 +18,16 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 
 /**
  * A folder with every group's state at one frame. Its manifest is written last, so half a backup is none.
  *
- * @param digests each group's certified digest at the frame, which covers its whole state
+ * @param digests in the order of the groups' numbers, each one's certified digest at the frame, which covers its whole state
  */
 public record Backup(Path path, long frame, Topology topology, Limits limits, List<byte[]> digests) {
     private static final String MANIFEST = "backup.toml";
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
     public static Backup open(Path path) {
         Path file = path.resolve(MANIFEST);
@@ -35,19 +36,20 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         }
         try {
             Fields fields = ClusterFile.fields(Files.readString(file));
-            if (fields.number("format", 1, Integer.MAX_VALUE) != FORMAT) {
-                throw fields.wrong("format", FORMAT + " for this version of Stillframe");
+            long format = fields.number("format", 1, Integer.MAX_VALUE);
+            if (format > FORMAT) {
+                throw fields.wrong("format", "1 or " + FORMAT + " for this version of Stillframe");
             }
             long frame = fields.number("frame", 1, Long.MAX_VALUE);
-            Topology topology = ClusterFile.topology(fields);
             Fields digests = fields.table("digests");
+            Topology topology = format == 1 ? ClusterFile.shape(fields) : topology(fields, digests);
             var backup = new Backup(
                     path,
                     frame,
                     topology,
                     ClusterFile.limits(fields.table("limits")),
-                    IntStream.range(0, topology.groups())
-                            .mapToObj(group -> digests.hex(Topology.groupName(group), Sha256.BYTES))
+                    topology.groupNumbers().stream()
+                            .map(group -> digests.hex(Topology.groupName(group), Sha256.BYTES))
                             .toList());
             digests.done();
             fields.done();
@@ -57,6 +59,23 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         }
     }
 
+    /** A group that has no digest was removed. Its number stays taken, since stored rows may name it. */
+    private static Topology topology(Fields fields, Fields digests) {
+        Topology shape = ClusterFile.shape(fields);
+        int founding = (int) fields.number("founding_groups", 1, shape.groups());
+        int version = (int) fields.number("version", Version.oldest(), Version.newest());
+        return sized(
+                shape.groups(), shape.replicas(), version, founding, group -> digests.has(Topology.groupName(group)));
+    }
+
+    private static Topology sized(int groups, int replicas, int version, int foundingGroups, IntPredicate kept) {
+        List<Seat> seats = new Topology(groups, replicas)
+                .seats().stream()
+                        .map(seat -> kept.test(seat.group()) ? seat : seat.as(Seat.Kind.GONE))
+                        .toList();
+        return new Topology(0, version, foundingGroups, replicas, replicas, seats);
+    }
+
     static Path fileOf(Path folder, int group) {
         return folder.resolve(Topology.groupName(group) + ".checkpoint");
     }
@@ -64,8 +83,7 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
     /** Reads and checks every group's state, one at a time, and returns how many messages were in flight. */
     public long check() {
         var audit = new ChannelAudit();
-        IntStream.range(0, topology.groups())
-                .forEach(group -> audit.add(read(group).state()));
+        topology.groupNumbers().forEach(group -> audit.add(read(group).state()));
         try {
             return audit.messagesInFlight();
         } catch (MalformedException e) {
@@ -79,20 +97,20 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
             throw new ClusterException("the backup has " + topology.groups() + " groups, and so must its cluster");
         }
         check();
-        return plan.withLimits(limits).create(folder, this::seed);
+        Topology restored = sized(
+                topology.groups(),
+                plan.topology().replicas(),
+                topology.version(),
+                topology.foundingGroups(),
+                topology::hasGroup);
+        return NewCluster.write(plan.withLimits(limits).withTopology(restored), folder, this::seed);
     }
 
     private void seed(ClusterFolder cluster) {
-        for (int group = 0; group < topology.groups(); group++) {
+        for (int group : topology.groupNumbers()) {
             Checkpoint first = Restoration.firstCheckpoint(read(group), frame);
-            cluster.config().membersOf(group).parallelStream().forEach(member -> {
-                try (DataFolder data =
-                        DataFolder.lock(cluster.node(member.node()).data())) {
-                    Checkpoints.seed(data, first);
-                } catch (IOException e) {
-                    throw ClusterException.of("cannot write the state of " + member.id(), e);
-                }
-            });
+            cluster.config().membersOf(group).parallelStream()
+                    .forEach(member -> cluster.node(member.node()).seed(first));
         }
     }
 
@@ -100,7 +118,7 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         Path file = fileOf(path, group);
         try (var in = new DataFile(file.toString(), FileChannel.open(file))) {
             AppliedBlock block = AppliedBlock.of(CheckpointFile.read(in));
-            if (!Arrays.equals(block.digest(), digests.get(group)) || block.stamp() > frame) {
+            if (!Arrays.equals(block.digest(), digestOf(group)) || block.stamp() > frame) {
                 throw new MalformedException("it is not the state that " + MANIFEST + " names");
             }
             return block;
@@ -109,13 +127,19 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         }
     }
 
+    private byte[] digestOf(int group) {
+        return digests.get(topology.groupNumbers().indexOf(group));
+    }
+
     void writeManifest() throws IOException {
         var text = new StringBuilder(
                 "# A backup of a Stillframe cluster. `stillframe restore` makes a new one from it.\n");
         text.append("format = " + FORMAT + "\nframe = " + frame + "\n");
-        text.append(ClusterFileText.of(topology)).append("\n[digests]\n");
-        for (int group = 0; group < digests.size(); group++) {
-            text.append(Topology.groupName(group) + " = \"" + HexFormat.of().formatHex(digests.get(group)) + "\"\n");
+        text.append("groups = " + topology.groups() + "\nreplicas = " + topology.voting() + "\n");
+        text.append("founding_groups = " + topology.foundingGroups() + "\nversion = " + topology.version() + "\n");
+        text.append("\n[digests]\n");
+        for (int group : topology.groupNumbers()) {
+            text.append(Topology.groupName(group) + " = \"" + HexFormat.of().formatHex(digestOf(group)) + "\"\n");
         }
         DataFolder.sync(path);
         PrivateFile.write(path.resolve(MANIFEST), text + ClusterFileText.of(limits));

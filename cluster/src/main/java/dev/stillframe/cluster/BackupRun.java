@@ -11,7 +11,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Takes a {@link Backup} of a running cluster, from one replica of each group, side by side. */
@@ -40,10 +39,10 @@ public final class BackupRun {
 
     private Backup take() throws IOException {
         List<NodeStatus> nodes = admin.status();
-        List<Member> sources = IntStream.range(0, config.topology().groups())
-                .mapToObj(group -> source(group, nodes))
+        List<Member> sources = config.topology().groupNumbers().stream()
+                .map(group -> source(group, nodes))
                 .toList();
-        ClusterPlan.requireEmpty(DataFolder.createDurably(path));
+        NewCluster.requireEmpty(DataFolder.createDurably(path));
         // The sources are asked again, because waiting for a silent node has made the first answers old.
         long frame = Stream.concat(nodes.stream(), admin.status(sources).stream())
                         .mapToLong(NodeStatus::clockMicros)
@@ -60,8 +59,8 @@ public final class BackupRun {
 
     /** A follower if there is one, to spare the leader. */
     private Member source(int group, List<NodeStatus> nodes) {
-        return config.membersOf(group).stream()
-                .map(member -> nodes.get(member.node()))
+        return nodes.stream()
+                .filter(node -> config.topology().groupOf(node.member().node()) == group)
                 .filter(NodeStatus::isReady)
                 .min(Comparator.comparing(NodeStatus::isLeader).thenComparingLong(node -> -node.height()))
                 .orElseThrow(() -> new ClusterException("no replica of " + Topology.groupName(group)

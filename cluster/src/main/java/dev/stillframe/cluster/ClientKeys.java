@@ -24,7 +24,7 @@ public final class ClientKeys {
         if (folder.config().clientKeys().stream().anyMatch(key -> key.name().equals(name))) {
             throw new ClusterException("there is already a key named '" + name + "'");
         }
-        String secret = ClusterPlan.newBearerKey();
+        String secret = Keys.newBearerKey();
         var key = new ClientKey(name, ClientKey.hash(secret), admin, proofs, readsOnly, services);
         ClusterFileText.edit(folder, text -> text + ClusterFileText.of(key));
         return secret;

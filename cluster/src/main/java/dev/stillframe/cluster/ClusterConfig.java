@@ -9,38 +9,77 @@ import java.util.List;
  * All that the cluster file says. None of it is secret.
  *
  * @param tls whether links and HTTP use TLS, and calls need a client key; always so off loopback
- * @param members the nodes, by node number
+ * @param everyMember by node number, with those that have left
+ * @param names what every node's certificate names beside its own host
  */
 public record ClusterConfig(
-        Topology topology, boolean tls, Limits limits, List<Member> members, List<ClientKey> clientKeys) {
+        Topology topology,
+        boolean tls,
+        Limits limits,
+        List<Member> everyMember,
+        List<ClientKey> clientKeys,
+        List<String> names,
+        Changes changes) {
+
+    public ClusterConfig(
+            Topology topology, boolean tls, Limits limits, List<Member> everyMember, List<ClientKey> clientKeys) {
+        this(topology, tls, limits, everyMember, clientKeys, List.of(), Changes.NONE);
+    }
+
+    public Roster roster() {
+        return new Roster(topology, everyMember);
+    }
+
+    public ClusterConfig with(Roster roster) {
+        return new ClusterConfig(roster.topology(), tls, limits, roster.everyMember(), clientKeys, names, changes);
+    }
+
+    ClusterConfig with(Changes changed) {
+        return new ClusterConfig(topology, tls, limits, everyMember, clientKeys, names, changed);
+    }
+
+    /** The nodes that it has now. A place in this list is no node number. */
+    public List<Member> members() {
+        return members(topology.nodeNumbers());
+    }
+
+    public List<Member> membersOf(int group) {
+        return members(topology.nodesOf(group));
+    }
+
+    public List<Member> readers() {
+        return members(topology.readers());
+    }
+
+    private List<Member> members(List<Integer> nodes) {
+        return nodes.stream().map(this::member).toList();
+    }
 
     public Member member(int node) {
-        return members.get(node);
+        return everyMember.get(node);
     }
 
     public Member member(String id) {
-        for (Member member : members) {
-            if (member.id().equals(id)) {
+        for (Member member : everyMember) {
+            if (member.id().equals(id) && topology.hasNode(member.node())) {
                 return member;
             }
         }
-        throw new ClusterException("there is no node '" + id + "': this cluster has g0-r0 to "
-                + members.getLast().id());
+        throw new ClusterException("there is no node '" + id + "': this cluster has "
+                + members().getFirst().id() + " to " + members().getLast().id());
     }
 
     /** The number of the group with this name. */
     public int group(String name) {
-        for (int group = 0; group < topology.groups(); group++) {
+        for (int group : topology.groupNumbers()) {
             if (Topology.groupName(group).equals(name)) {
                 return group;
             }
         }
-        throw new ClusterException("there is no group '" + name + "': this cluster has g0 to "
-                + Topology.groupName(topology.groups() - 1));
-    }
-
-    public List<Member> membersOf(int group) {
-        return topology.nodesOf(group).stream().map(this::member).toList();
+        List<String> names =
+                topology.groupNumbers().stream().map(Topology::groupName).toList();
+        throw new ClusterException("there is no group '" + name + "': this cluster has "
+                + (names.size() == topology.groups() ? "g0 to " + names.getLast() : String.join(", ", names)));
     }
 
     /** Where a node serves HTTP, with no path. */

@@ -4,14 +4,16 @@ import static java.util.stream.Collectors.joining;
 
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Topology;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -22,22 +24,27 @@ final class ClusterFileText {
     private static final String LOCK = "." + ClusterFile.NAME + ".lock";
     private static final Pattern BEFORE_TABLE = Pattern.compile("(?m)^(?=[ \\t]*\\[)");
 
+    private static final Pattern NODE_TABLE = Pattern.compile("^\\s*\\[\\[\\s*(former_)?nodes\\s*]]");
+    private static final Pattern NUMBERED = Pattern.compile("(?m)^\\s*number\\s*=");
+    private static final Pattern OWN_COMMENT = Pattern.compile("# A Stillframe cluster\\.|# Only commands may change");
+
     private ClusterFileText() {}
 
     static String of(ClusterConfig config) {
-        var text = new StringBuilder();
-        text.append("# A Stillframe cluster. Every node needs the same copy. It holds no secrets.\n");
-        text.append("format = " + ClusterFile.FORMAT + "\n");
-        text.append(of(config.topology()));
-        text.append("tls = " + config.tls() + " # TLS, and a key for every call. Only loopback may go without.\n");
-        text.append(of(config.limits()));
+        var text = new StringBuilder(head(config)).append(of(config.limits()));
         config.clientKeys().forEach(key -> text.append(of(key)));
-        config.members().forEach(member -> text.append(of(member)));
+        config.everyMember().forEach(member -> text.append(of(member, config)));
         return text.toString();
     }
 
-    static String of(Topology topology) {
-        return "groups = " + topology.groups() + "\nreplicas = " + topology.replicas() + "\n";
+    private static String head(ClusterConfig config) {
+        String names =
+                config.names().stream().collect(joining("\", \"", "names = [\"", "\"] # in every certificate\n"));
+        return "# A Stillframe cluster. Every node needs a copy. It holds no secrets.\n"
+                + RosterText.head(config.topology())
+                + ("tls = " + config.tls() + " # TLS, and a key for every call. Only loopback may go without.\n")
+                + (config.names().isEmpty() ? "" : names)
+                + config.changes().toToml(config.topology());
     }
 
     static String of(Limits limits) {
@@ -58,19 +65,57 @@ final class ClusterFileText {
                         .collect(joining(", ", "services = [", "] # empty for all\n"));
     }
 
-    static String of(Member member) {
-        return "\n[[nodes]]\n"
-                + quoted("id", member.id())
-                + quoted("host", member.host())
-                + ("http_port = " + member.httpPort() + "\n")
-                + ("link_port = " + member.linkPort() + "\n")
-                + (member.site() == null ? "" : quoted("site", member.site()))
-                + quoted("public_key", HexFormat.of().formatHex(member.publicKey()))
-                + (member.generation() == 0
-                        ? ""
-                        : member.retiredKeys().stream()
-                                .map(HexFormat.of()::formatHex)
-                                .collect(joining("\", \"", "retired_keys = [\"", "\"] # never remove any\n")));
+    private static String of(Member member, ClusterConfig config) {
+        return RosterText.of(member, config.roster().seatOf(member));
+    }
+
+    /**
+     * Writes the cluster's new roster and notes over the old, and returns the folder as it then is. The operator's
+     * comments stay, but for those within a table that changes.
+     */
+    static ClusterFolder rewrite(ClusterFolder folder, ClusterConfig changed) {
+        edit(folder, text -> rewritten(text, folder.config(), changed));
+        return ClusterFolder.open(folder.path());
+    }
+
+    private static String rewritten(String text, ClusterConfig before, ClusterConfig changed) {
+        if (!Arrays.equals(parse(text).roster().toBytes(), before.roster().toBytes())) {
+            throw new ClusterException("another command has changed its nodes meanwhile. Try again");
+        }
+        List<String> tables = BEFORE_TABLE.splitAsStream(text).toList();
+        var out = new StringBuilder();
+        tables.getFirst()
+                .lines()
+                .filter(line ->
+                        line.startsWith("#") && !OWN_COMMENT.matcher(line).lookingAt())
+                .forEach(line -> out.append(line).append("\n"));
+        out.append(head(changed)).append("\n");
+        tables.stream().skip(1).filter(NODE_TABLE.asPredicate().negate()).forEach(table -> out.append(ended(table)));
+        for (Member member : changed.everyMember()) {
+            String table = of(member, changed);
+            String mark = '"' + member.id() + '"';
+            boolean same = member.node() < before.everyMember().size()
+                    && table.equals(of(before.member(member.node()), before));
+            out.append(tables.stream()
+                    .filter(old ->
+                            same && old.contains(mark) && NUMBERED.matcher(old).find())
+                    .findFirst()
+                    .map(ClusterFileText::ended)
+                    .orElse(ended(table)));
+        }
+        return out.toString();
+    }
+
+    private static String ended(String table) {
+        return table.strip() + "\n\n";
+    }
+
+    private static ClusterConfig parse(String text) {
+        try {
+            return ClusterFile.parse(text);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Puts other text in the place of the table that holds a key or a hash. The operator's comments elsewhere stay. */
@@ -106,7 +151,7 @@ final class ClusterFileText {
         }
     }
 
-    private static String quoted(String key, String value) {
+    static String quoted(String key, String value) {
         return key + " = \"" + value + "\"\n";
     }
 }

@@ -1,201 +1,151 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.ReaderChoice;
 import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.replica.Replica;
-import java.io.IOException;
-import java.net.URI;
-import java.net.URISyntaxException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster that does not exist yet.
  *
- * @param firstPort the nodes' HTTP ports count up from here, and their link ports follow
+ * @param topology its groups and replicas
+ * @param firstPort the replicas' HTTP ports count up from here, then their link ports, then two for each other node
  * @param hosts names or addresses, each optionally followed by {@code @site}
  * @param tls whether to use TLS and client keys even if every host is loopback
+ * @param names what every node's certificate names beside its own host
  */
-public record ClusterPlan(Topology topology, int firstPort, List<String> hosts, boolean tls, Limits limits) {
-    private static final SecureRandom RANDOM = new SecureRandom();
+public record ClusterPlan(
+        Topology topology,
+        int firstPort,
+        List<String> hosts,
+        boolean tls,
+        Limits limits,
+        Readers readers,
+        List<String> names) {
+    private static final int MOST_READERS = 1_000;
 
-    /** The work is mostly waiting for syncs, which the file system merges. */
-    private static final int WRITERS = 32;
-
-    public ClusterPlan {
-        within("groups", topology.groups(), ClusterFile.MAX_GROUPS);
-        within("replicas", topology.replicas(), ClusterFile.MAX_REPLICAS);
-        within("the first of " + 2 * topology.nodes() + " ports", firstPort, 65_536 - 2 * topology.nodes());
-        within("the number of hosts", hosts.size(), 65_536);
-        for (String host : hosts) {
-            requireHost(host);
-            tls |= !Member.isLoopback(addressOf(host));
-        }
+    /**
+     * Which nodes are readers.
+     *
+     * @param count null for the usual number, or for one on each of the hosts
+     * @param hosts where they run, with no vote. If there are none, followers take the role for as long as they last
+     */
+    public record Readers(@Nullable Integer count, List<String> hosts) {
+        public static final Readers USUAL = new Readers(null, List.of());
     }
 
-    /** A keyless cluster on this machine, with the default limits. */
+    public ClusterPlan {
+        within("groups", topology.groups(), 1, Topology.MOST_GROUPS);
+        within("replicas", topology.replicas(), 1, Topology.MOST_REPLICAS);
+        within("the number of hosts", hosts.size(), 1, 65_536);
+        if (readers.count() != null) {
+            within("readers", readers.count(), readers.hosts().isEmpty() ? 0 : 1, MOST_READERS);
+        }
+        int ports = 2 * withReaders(topology, hosts, readers).nodes();
+        within("the first of " + ports + " ports", firstPort, 1, 65_536 - ports);
+        for (String host :
+                Stream.concat(hosts.stream(), readers.hosts().stream()).toList()) {
+            tls |= !Member.isLoopback(Address.parse(host).host());
+        }
+        names.forEach(Authority::requireName);
+        tls |= !names.isEmpty();
+    }
+
+    public ClusterPlan(Topology topology, int firstPort, List<String> hosts, boolean tls, Limits limits) {
+        this(topology, firstPort, hosts, tls, limits, Readers.USUAL, List.of());
+    }
+
+    /** A keyless cluster on this machine, with the usual readers and limits. */
     public static ClusterPlan loopback(int groups, int replicas, int firstPort) {
-        return new ClusterPlan(new Topology(groups, replicas), firstPort, List.of("127.0.0.1"), false, Limits.DEFAULTS);
+        return new ClusterPlan(shape(groups, replicas), firstPort, List.of("127.0.0.1"), false, Limits.DEFAULTS);
+    }
+
+    /** Checks the numbers before anything is sized by them. */
+    public static Topology shape(int groups, int replicas) {
+        within("groups", groups, 1, Topology.MOST_GROUPS);
+        within("replicas", replicas, 1, Topology.MOST_REPLICAS);
+        return new Topology(groups, replicas);
     }
 
     public ClusterPlan withTls() {
-        return new ClusterPlan(topology, firstPort, hosts, true, limits);
+        return new ClusterPlan(topology, firstPort, hosts, true, limits, readers, names);
     }
 
     public ClusterPlan withLimits(Limits changed) {
-        return new ClusterPlan(topology, firstPort, hosts, tls, changed);
+        return new ClusterPlan(topology, firstPort, hosts, tls, changed, readers, names);
     }
 
-    /** Writes the cluster into a new or empty folder. Its file comes last, so half a cluster cannot be started. */
+    public ClusterPlan withFirstPort(int changed) {
+        return new ClusterPlan(topology, changed, hosts, tls, limits, readers, names);
+    }
+
+    ClusterPlan withTopology(Topology changed) {
+        return new ClusterPlan(changed, firstPort, hosts, tls, limits, readers, names);
+    }
+
+    public ClusterPlan withReaders(@Nullable Integer count) {
+        return new ClusterPlan(topology, firstPort, hosts, tls, limits, new Readers(count, readers.hosts()), names);
+    }
+
+    public ClusterPlan withReaderHosts(List<String> apart) {
+        return new ClusterPlan(topology, firstPort, hosts, tls, limits, new Readers(readers.count(), apart), names);
+    }
+
+    /** How many it takes, from the first. */
+    public int ports() {
+        return 2 * withReaders(topology, hosts, readers).nodes();
+    }
+
+    /** Writes the cluster into a new or empty folder. */
     public ClusterFolder create(Path path) {
-        return create(path, _ -> {});
+        return NewCluster.write(this, path, _ -> {});
     }
 
-    /** {@code seed} gives the nodes their first state. */
-    ClusterFolder create(Path path, Consumer<ClusterFolder> seed) {
-        try {
-            requireEmpty(DataFolder.createDurably(path));
-            List<byte[]> signingKeys =
-                    Stream.generate(ClusterPlan::newKey).limit(topology.nodes()).toList();
-            List<ClientKey> clientKeys = List.of(
-                    newClientKey("admin", true, path.resolve(ClusterFolder.ADMIN_KEY)),
-                    newClientKey("client", false, path.resolve(ClusterFolder.CLIENT_KEY)));
-            var config = new ClusterConfig(topology, tls, limits, members(signingKeys), clientKeys);
-            var folder = new ClusterFolder(path, config);
-            writeNodes(folder, signingKeys);
-            seed.accept(folder);
-            DataFolder.sync(path); // Or the file could outlast a loss of power that the keys and folders do not.
-            Files.writeString(
-                    path.resolve(ClusterFile.NAME),
-                    ClusterFileText.of(config),
-                    StandardOpenOption.CREATE_NEW,
-                    StandardOpenOption.DSYNC);
-            DataFolder.sync(path);
-            return folder;
-        } catch (IOException | GeneralSecurityException | ExecutionException | InterruptedException e) {
-            throw ClusterException.of("cannot make a cluster in " + path, e);
-        }
-    }
-
-    private List<Member> members(List<byte[]> signingKeys) {
+    /** Its nodes, each with the public key of one of these. */
+    Roster roster(List<byte[]> signingKeys) {
+        Topology whole = withReaders(topology, hosts, readers);
+        List<String> apart = readers.hosts().isEmpty() ? hosts.reversed() : readers.hosts();
+        int voters = topology.nodes();
         var members = new ArrayList<Member>();
-        for (int node = 0; node < topology.nodes(); node++) {
-            String host = hosts.get(Placement.hostOf(node, topology, hosts.size()));
+        for (int node = 0; node < whole.nodes(); node++) {
+            boolean voter = node < voters;
+            Address address =
+                    Address.parse(voter ? hostOf(node, topology, hosts) : apart.get((node - voters) % apart.size()));
             members.add(new Member(
                     node,
-                    topology.nodeName(node),
-                    addressOf(host),
-                    firstPort + node,
-                    firstPort + topology.nodes() + node,
-                    siteOf(host),
-                    publicKeyOf(signingKeys.get(node)),
+                    whole.nodeName(node),
+                    address.host(),
+                    firstPort + (voter ? node : 2 * node),
+                    firstPort + (voter ? voters + node : 2 * node + 1),
+                    address.site(),
+                    Keys.publicKeyOf(signingKeys.get(node)),
                     List.of()));
         }
-        return List.copyOf(members);
+        return new Roster(whole, List.copyOf(members));
     }
 
-    private void writeNodes(ClusterFolder cluster, List<byte[]> signingKeys)
-            throws IOException, GeneralSecurityException, ExecutionException, InterruptedException {
-        byte[] secret = newKey();
-        Authority authority = tls ? new Authority() : null;
-        if (authority != null) {
-            authority.save(cluster.path());
+    private static Topology withReaders(Topology voters, List<String> hosts, Readers readers) {
+        Integer wanted = readers.count();
+        if (!readers.hosts().isEmpty()) {
+            return voters.withReadersApart(
+                    wanted != null ? wanted : readers.hosts().size());
         }
-        var jobs = new ArrayList<Callable<NodeFolder>>();
-        for (Member member : cluster.config().members()) {
-            jobs.add(() -> writeNode(cluster.node(member.node()), secret, signingKeys.get(member.node()), authority));
-        }
-        try (ExecutorService writers = Executors.newFixedThreadPool(WRITERS)) {
-            for (Future<NodeFolder> job : writers.invokeAll(jobs)) {
-                job.get();
-            }
-        }
+        int count = wanted != null ? wanted : ReaderChoice.usualCount(voters, Math.min(hosts.size(), voters.nodes()));
+        Topology followers = ReaderChoice.addFollowers(voters, count, node -> hostOf(node, voters, hosts));
+        return followers.withReadersApart(count - followers.readers().size());
     }
 
-    private static NodeFolder writeNode(
-            NodeFolder node, byte[] secret, byte[] signingKey, @Nullable Authority authority)
-            throws IOException, GeneralSecurityException {
-        node.create(secret, signingKey, authority);
-        try (DataFolder data = DataFolder.lock(node.data())) {
-            Replica.format(data);
-        }
-        return node;
+    private static String hostOf(int node, Topology topology, List<String> hosts) {
+        return hosts.get(Placement.hostOf(node, topology, hosts.size()));
     }
 
-    private static ClientKey newClientKey(String name, boolean admin, Path file) {
-        String key = newBearerKey();
-        PrivateFile.write(file, key);
-        return new ClientKey(name, ClientKey.hash(key), admin, admin, false, List.of());
-    }
-
-    static String newBearerKey() {
-        return "sfk_" + HexFormat.of().formatHex(newKey());
-    }
-
-    static byte[] newKey() {
-        byte[] key = new byte[NodeFolder.KEY_BYTES];
-        RANDOM.nextBytes(key);
-        return key;
-    }
-
-    static void requireEmpty(Path path) throws IOException {
-        try (Stream<Path> files = Files.list(path)) {
-            if (files.findAny().isPresent()) {
-                throw new ClusterException(
-                        path + (ClusterFolder.exists(path) ? " already holds a cluster" : " is not empty")
-                                + ". Choose another folder, or delete this one");
-            }
-        }
-    }
-
-    static byte[] publicKeyOf(byte[] signingKey) {
-        return new Ed25519PrivateKeyParameters(signingKey).generatePublicKey().getEncoded();
-    }
-
-    static void requireHost(String host) {
-        String site = siteOf(host);
-        if (!Member.isHost(addressOf(host))
-                || !fitsInUrl(addressOf(host))
-                || (site != null && !site.matches(ClusterFile.NAME_PATTERN))) {
-            throw new ClusterException("'" + host + "' is not a host name or an IP address, with an optional @site");
-        }
-    }
-
-    /** HTTP clients take less than a resolver does: not {@code 10.0.0}, {@code db.1} or {@code a..b}. */
-    private static boolean fitsInUrl(String address) {
-        try {
-            return new URI("https", address, "/", null).getHost() != null && !address.matches("[0-9]+");
-        } catch (URISyntaxException _) {
-            return false;
-        }
-    }
-
-    static String addressOf(String host) {
-        return host.split("@", 2)[0].strip().replaceFirst("^\\[(.*)]$", "$1");
-    }
-
-    static @Nullable String siteOf(String host) {
-        return host.contains("@") ? host.split("@", 2)[1].strip() : null;
-    }
-
-    private static void within(String what, int value, int max) {
-        if (value < 1 || value > max) {
-            throw new ClusterException(what + " must be from 1 to " + max + ", not " + value);
+    static void within(String what, int value, int min, int max) {
+        if (value < min || value > max) {
+            throw new ClusterException(what + " must be from " + min + " to " + max + ", not " + value);
         }
     }
 }

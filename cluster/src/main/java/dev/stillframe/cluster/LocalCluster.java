@@ -1,6 +1,5 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.cluster.Topology;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
@@ -13,33 +12,61 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a cluster on this machine, with one {@code stillframe node} process for each replica. Thread-safe. */
+/** Runs a cluster on this machine, with one {@code stillframe node} process for each node. Thread-safe. */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(15);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final int LOG_TAIL_BYTES = 2_000;
     private static final int SMALLEST_CROWD = 32;
     private static final long CROWD_PER_CORE = 4;
-    private static final int LIKELY_RUNNERS = 3;
 
-    private final ClusterFolder folder;
     private final Options options;
-    private final AdminClient admin;
+
     private final Map<Integer, NodeProcess> processes = new ConcurrentSkipListMap<>();
     private @Nullable Thread usher;
     private boolean closed;
+    private volatile ClusterFolder folder;
+    private volatile AdminClient admin;
 
     /**
      * How each node runs.
      *
      * @param jvmFlags flags without spaces, which override the installation's
+     * @param storeMegabytes 0 for what suits the machine
+     * @param linkDelayMicros what every batch between two nodes is held back by
      */
-    public record Options(int heapMegabytes, boolean allowFaults, List<String> jvmFlags) {
+    public record Options(
+            int heapMegabytes, boolean allowFaults, List<String> jvmFlags, int storeMegabytes, long linkDelayMicros) {
+        public Options(int heapMegabytes, boolean allowFaults, List<String> jvmFlags) {
+            this(heapMegabytes, allowFaults, jvmFlags, 0, 0);
+        }
+
         public Options(int heapMegabytes, boolean allowFaults) {
             this(heapMegabytes, allowFaults, List.of());
+        }
+
+        public Options withStoreMegabytes(int changed) {
+            return new Options(heapMegabytes, allowFaults, jvmFlags, changed, linkDelayMicros);
+        }
+
+        public Options withLinkDelayMicros(long changed) {
+            return new Options(heapMegabytes, allowFaults, jvmFlags, storeMegabytes, changed);
+        }
+
+        private List<String> arguments() {
+            var arguments = new ArrayList<>(List.of("--exit-with-input"));
+            if (allowFaults) {
+                arguments.add("--allow-faults");
+            }
+            if (storeMegabytes > 0) {
+                arguments.add("--store-mb=" + storeMegabytes);
+            }
+            if (linkDelayMicros > 0) {
+                arguments.add("--link-delay-ms=" + linkDelayMicros / 1000.0);
+            }
+            return arguments;
         }
     }
 
@@ -100,6 +127,29 @@ public final class LocalCluster implements AutoCloseable {
         return admin;
     }
 
+    /** Reads the cluster file again, and starts the nodes that a command has added since. Returns those. */
+    public synchronized List<Member> follow() {
+        ClusterConfig before = folder.config();
+        ClusterFolder now = ClusterFolder.open(folder.path());
+        if (now.config().topology().epoch() == before.topology().epoch()) {
+            return List.of();
+        }
+        folder = now;
+        admin = admin.with(now.config());
+        List<Member> added = now.config().members().stream()
+                .filter(member -> !before.topology().hasNode(member.node())
+                        || member.generation() > before.member(member.node()).generation())
+                .toList();
+        for (Member member : added) {
+            if (isRunning(member.node())) {
+                kill(member.node());
+            }
+            start(member.node());
+        }
+        seatCrowd();
+        return added;
+    }
+
     /** Starts or restarts a node that is not running, and does not wait for it. */
     public void start(int node) {
         start(node, options);
@@ -112,10 +162,8 @@ public final class LocalCluster implements AutoCloseable {
         if (isRunning(node)) {
             throw new IllegalStateException(id(node) + " is already running");
         }
-        var arguments = new ArrayList<>(List.of("node", folder.node(node).path().toString(), "--exit-with-input"));
-        if (own.allowFaults()) {
-            arguments.add("--allow-faults");
-        }
+        var arguments = new ArrayList<>(List.of("node", folder.node(node).path().toString()));
+        arguments.addAll(own.arguments());
         ProcessBuilder builder = Installation.current().command(arguments);
         builder.environment()
                 .merge(Installation.JAVA_OPTIONS, jvmFlags(node, own), (users, ours) -> ours + " " + users);
@@ -135,7 +183,7 @@ public final class LocalCluster implements AutoCloseable {
         long nodes = folder.config().members().stream()
                 .filter(member -> member.host().equals(host))
                 .count();
-        if (isCrowd(nodes, CROWD_PER_CORE) && !isLikelyRunner(node)) {
+        if (isCrowd(nodes, CROWD_PER_CORE) && !folder.config().topology().isReader(node)) {
             // So many JVMs, each warming up to its optimising compiler, would leave too few cores for the work.
             flags.add("-XX:TieredStopAtLevel=1");
         }
@@ -143,22 +191,11 @@ public final class LocalCluster implements AutoCloseable {
         return String.join(" ", flags);
     }
 
-    /** Whether a node is among the first in its pool's line, and so will run most of the service code. */
-    private boolean isLikelyRunner(int node) {
-        Topology topology = folder.config().topology();
-        int replica = topology.replicaOf(node);
-        return IntStream.range(0, topology.groups())
-                .map(place -> topology.groupInLine(replica, place))
-                .filter(group -> group % topology.replicas() != replica)
-                .limit(LIKELY_RUNNERS)
-                .anyMatch(group -> group == topology.groupOf(node));
-    }
-
     /** Waits until every node that should be running is ready. */
     public void awaitReady(Duration patience) {
         long deadline = System.nanoTime() + patience.toNanos();
         for (int node : processes.keySet()) {
-            while (isRunning(node) && !admin.isReady(node)) {
+            while (isRunning(node) && folder.config().topology().hasNode(node) && !admin.isReady(node)) {
                 requireNoUnplannedExit();
                 if (System.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {
                     throw new ClusterException(id(node) + " is not ready after " + patience.toSeconds() + " s "
@@ -201,7 +238,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public boolean exitedUnplanned(int node) {
-        return process(node).exitedUnplanned();
+        return folder.config().topology().hasNode(node) && process(node).exitedUnplanned();
     }
 
     /** An account of each node that has exited by itself, and has not been started again. */

@@ -33,6 +33,10 @@ public record Member(
         return Stream.concat(retiredKeys.stream(), Stream.of(publicKey)).toList();
     }
 
+    boolean sharesHostWith(Member other) {
+        return host.equals(other.host) || (isLoopback(host) && isLoopback(other.host));
+    }
+
     /** Decided by the spelling alone, so that every machine agrees and no resolver can turn security off. */
     public static boolean isLoopback(String host) {
         InetAddress address = literal(host);

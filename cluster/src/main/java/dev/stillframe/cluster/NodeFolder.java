@@ -1,5 +1,8 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.checkpoint.Checkpoint;
+import dev.stillframe.core.checkpoint.Checkpoints;
+import dev.stillframe.core.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +15,6 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
     static final String CLUSTER_SECRET = "cluster.key";
     static final String SIGNING_KEY = "signing.key";
     private static final String GENERATION = "generation";
-    static final int KEY_BYTES = 32;
 
     public static NodeFolder open(Path given) {
         Path path = given.toAbsolutePath().normalize();
@@ -20,8 +22,12 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
             throw new ClusterException(given + " is not a node's folder, such as DIR/g0-r0");
         }
         ClusterFolder cluster = ClusterFolder.open(path.getParent());
-        return cluster.node(
-                cluster.config().member(path.getFileName().toString()).node());
+        String id = path.getFileName().toString();
+        Member member = cluster.config().everyMember().stream()
+                .filter(each -> each.id().equals(id))
+                .findAny()
+                .orElseGet(() -> cluster.config().member(id));
+        return cluster.node(member.node());
     }
 
     /** Makes the folder, with its keys and no data. */
@@ -35,6 +41,27 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
         PrivateFile.write(path.resolve(SIGNING_KEY), HexFormat.of().formatHex(signingKey));
         if (authority != null) {
             authority.issue(this);
+        }
+    }
+
+    /** Writes the data of a node whose group, if it has one, is new. A replica with none is blank. */
+    void format() {
+        try (DataFolder data = DataFolder.lock(data())) {
+            if (config.topology().isVoter(member.node())) {
+                Replica.format(data);
+            }
+            Identity.write(this);
+        } catch (IOException e) {
+            throw ClusterException.of("cannot write " + data(), e);
+        }
+    }
+
+    /** Gives a formatted replica its first state. */
+    void seed(Checkpoint first) {
+        try (DataFolder data = DataFolder.lock(data())) {
+            Checkpoints.seed(data, first);
+        } catch (IOException e) {
+            throw ClusterException.of("cannot write the state of " + member.id(), e);
         }
     }
 
@@ -82,7 +109,7 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
 
     private byte[] key(String name) {
         String hex = PrivateFile.read(path.resolve(name));
-        if (hex.length() != 2 * KEY_BYTES || !hex.chars().allMatch(HexFormat::isHexDigit)) {
+        if (hex.length() != 2 * Keys.BYTES || !hex.chars().allMatch(HexFormat::isHexDigit)) {
             throw new ClusterException(path.resolve(name) + " is damaged: it must hold 64 hexadecimal digits");
         }
         return HexFormat.of().parseHex(hex);

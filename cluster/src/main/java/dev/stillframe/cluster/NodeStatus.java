@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** A node's answer to {@code GET /v1/admin/status}. One that gave none has the role {@code down}, and a warning. */
@@ -43,6 +44,35 @@ public record NodeStatus(Member member, JsonNode json) {
 
     public long height() {
         return json.path("height").asLong();
+    }
+
+    /** The epoch of the topology that it runs under, or -1 if it is down. */
+    public long epoch() {
+        return json.path("epoch").asLong(-1);
+    }
+
+    /** The epoch under which its group has committed an entry, if it leads, or else -1. */
+    public long settledEpoch() {
+        return json.path("settled_epoch").asLong(-1);
+    }
+
+    /** The newest cluster version that its release runs under, or 0 if it is down. */
+    public int newestVersion() {
+        return json.path("newest_cluster_version").asInt();
+    }
+
+    /** Whether it is a replica that started with no data, and has got none since. */
+    public boolean isEmpty() {
+        return json.path("empty").asBoolean();
+    }
+
+    /** The shards that it knows to be placed on a group. */
+    public List<String> shardsOf(int group) {
+        return json.path("services")
+                .propertyStream()
+                .filter(shard -> shard.getValue().asInt() == group)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Its cluster clock, to the millisecond. */

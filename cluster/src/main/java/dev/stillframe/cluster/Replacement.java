@@ -1,13 +1,10 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.cluster.Topology;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,87 +18,72 @@ import org.jspecify.annotations.Nullable;
  * @param force the operator's word that the old machine will never run again, in place of the fence
  */
 public record Replacement(String id, String host, @Nullable Integer port, boolean force) {
-    private static final int SIDE_BY_SIDE = 128;
 
     /** The new node's folder, and each node that could not be told, with the reason. */
     public record Done(NodeFolder folder, List<String> untold) {}
 
-    private record Untold(Member member, String reason) {}
-
     public Done apply(ClusterFolder cluster) {
-        ClusterPlan.requireHost(host);
+        Address address = Address.parse(host);
         Member old = cluster.config().member(id);
-        if (cluster.config().topology().replicas() == 1) {
+        boolean voter = cluster.config().topology().isVoter(old.node());
+        if (voter && cluster.config().topology().replicas() == 1) {
             throw new ClusterException(id + " has no peer to take its state from. Use `stillframe restore`");
         }
         try (var admin = new AdminClient(cluster)) {
-            byte[] secret = secretOf(cluster);
-            Authority authority = cluster.config().tls() ? new Authority(cluster.path()) : null;
-            List<NodeStatus> group = admin.status(cluster.config().membersOf(groupOf(cluster, old)));
+            var issuer = new Issuer(cluster);
+            List<NodeStatus> group =
+                    admin.status(voter ? cluster.config().membersOf(groupOf(cluster, old)) : List.of(old));
             if (group.stream().anyMatch(node -> node.member().node() == old.node() && !node.isDown())) {
                 throw new ClusterException(id + " is still running. Stop it first");
             }
-            requireFence(cluster, group.stream().filter(node -> !node.isDown()).count());
-
-            byte[] signingKey = ClusterPlan.newKey();
-            Member successor = successorOf(old, signingKey);
-            ClusterFileText.replaceTable(
-                    cluster, old.publicKey(), ClusterFileText.of(successor).strip() + "\n\n");
-            List<Untold> untold = announce(admin, cluster.config(), successor);
-            long missing = untold.stream()
-                    .filter(each -> groupOf(cluster, each.member()) == groupOf(cluster, old))
-                    .count();
-            List<String> reasons = untold.stream()
-                    .map(each -> each.member().id() + ": " + each.reason())
+            Topology topology = cluster.config().topology();
+            List<Member> fence = group.stream()
+                    .map(NodeStatus::member)
+                    .filter(member ->
+                            member.node() != old.node() && topology.replicaOf(member.node()) < topology.voting())
                     .toList();
-            requireFence(cluster, group.size() - 1 - missing, reasons.toArray(String[]::new));
+            int needed = voter ? topology.voting() - topology.majority() + 1 : 0;
+            requireFence(
+                    needed,
+                    group.stream()
+                            .filter(node -> !node.isDown() && fence.contains(node.member()))
+                            .count());
 
-            NodeFolder folder = ClusterFolder.open(cluster.path()).node(old.node());
-            if (Files.exists(folder.path())) {
-                Files.move(folder.path(), cluster.path().resolve(id + ".retired-" + old.generation()));
-            }
-            folder.create(secret, signingKey, authority);
-            DataFolder.sync(folder.path());
-            DataFolder.sync(cluster.path());
+            byte[] signingKey = Keys.newKey();
+            var members = new ArrayList<>(cluster.config().everyMember());
+            members.set(old.node(), successorOf(old, address, signingKey));
+            ClusterFolder changed =
+                    ClusterFileText.rewrite(cluster, cluster.config().with(new Roster(topology, members)));
+            Map<Integer, String> untold = admin.announceToAll(
+                    cluster.config().members().stream()
+                            .filter(member -> member.node() != old.node())
+                            .toList(),
+                    changed.config().roster());
+            long missing = fence.stream()
+                    .filter(member -> untold.containsKey(member.node()))
+                    .count();
+            List<String> reasons = List.copyOf(untold.values());
+            requireFence(needed, fence.size() - missing, reasons.toArray(String[]::new));
+
+            NodeFolder folder = changed.node(old.node());
+            issuer.issue(folder, signingKey);
             return new Done(folder, reasons);
-        } catch (IOException | GeneralSecurityException e) {
-            throw ClusterException.of("cannot replace " + id, e);
         }
     }
 
-    private Member successorOf(Member old, byte[] signingKey) {
-        String site = ClusterPlan.siteOf(host);
+    private Member successorOf(Member old, Address address, byte[] signingKey) {
         return new Member(
                 old.node(),
                 id,
-                ClusterPlan.addressOf(host),
+                address.host(),
                 port == null ? old.httpPort() : port,
                 port == null ? old.linkPort() : port + 1,
-                site == null ? old.site() : site,
-                ClusterPlan.publicKeyOf(signingKey),
+                address.site() == null ? old.site() : address.site(),
+                Keys.publicKeyOf(signingKey),
                 old.publicKeys());
     }
 
-    private static List<Untold> announce(AdminClient admin, ClusterConfig config, Member successor) {
-        return config.members().stream()
-                .filter(member -> member.node() != successor.node())
-                .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Member member) -> tell(admin, member, successor)))
-                .flatMap(Optional::stream)
-                .toList();
-    }
-
-    private static Optional<Untold> tell(AdminClient admin, Member member, Member successor) {
-        try {
-            admin.announce(member.node(), new Roster(List.of(successor)));
-            return Optional.empty();
-        } catch (ClusterException e) {
-            return Optional.of(new Untold(member, ClusterException.reason(e)));
-        }
-    }
-
-    private void requireFence(ClusterFolder cluster, long informed, String... reasons) {
-        Topology topology = cluster.config().topology();
-        int needed = topology.replicas() - topology.majority() + 1;
+    private void requireFence(int needed, long informed, String... reasons) {
         if (informed < needed && !force) {
             throw new ClusterException("to keep the old " + id + " out, " + needed + " other replicas of its group must"
                     + " be told, and only " + informed
@@ -113,15 +95,5 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
 
     private static int groupOf(ClusterFolder cluster, Member member) {
         return cluster.config().topology().groupOf(member.node());
-    }
-
-    private static byte[] secretOf(ClusterFolder cluster) {
-        return cluster.config().members().stream()
-                .map(member -> cluster.node(member.node()))
-                .filter(node -> Files.exists(node.path().resolve(NodeFolder.CLUSTER_SECRET)))
-                .findFirst()
-                .orElseThrow(() -> new ClusterException("the new node needs the cluster's secret: copy any node's "
-                        + NodeFolder.CLUSTER_SECRET + " into " + cluster.node(0).path()))
-                .clusterSecret();
     }
 }

@@ -1,23 +1,26 @@
 package dev.stillframe.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stillframe.core.cluster.Seat;
+import dev.stillframe.core.cluster.Topology;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 
-/** The nodes that have been replaced, as they are now. Nodes pass it on, and keep each slot's latest generation. */
-public record Roster(List<Member> replaced) {
-    public static Roster of(List<Member> members) {
-        return new Roster(
-                members.stream().filter(member -> member.generation() > 0).toList());
-    }
-
+/**
+ * The part of the cluster file that changes while the cluster runs. Nodes pass it on, and keep the latest epoch and
+ * each seat's latest generation.
+ *
+ * @param everyMember by node number, with those that have left
+ */
+public record Roster(Topology topology, List<Member> everyMember) {
     public static Roster parse(byte[] text, ClusterConfig config) {
         try {
-            Fields fields = ClusterFile.fields(new String(text, StandardCharsets.UTF_8));
-            var roster = new Roster(fields.tables("nodes").stream()
-                    .map(table ->
-                            ClusterFile.member(config.member(table.text("id")).node(), table, config.tls()))
-                    .toList());
+            Fields fields = ClusterFile.fields(new String(text, UTF_8));
+            Roster roster = fields.has("format") ? RosterText.read(fields, config.tls()) : replacements(fields, config);
             fields.done();
             return roster;
         } catch (IOException e) {
@@ -25,18 +28,61 @@ public record Roster(List<Member> replaced) {
         }
     }
 
-    public int generationOf(int node) {
-        return replaced.stream()
-                .filter(member -> member.node() == node)
-                .mapToInt(Member::generation)
-                .max()
-                .orElse(0);
+    /** Release 0.1.0 kept only the nodes that had been replaced. */
+    private static Roster replacements(Fields fields, ClusterConfig config) {
+        var members = new ArrayList<>(config.everyMember());
+        for (Fields table : fields.tables("nodes")) {
+            int node = config.member(table.text("id")).node();
+            members.set(node, RosterText.member(node, table, config.tls()));
+        }
+        return new Roster(config.topology(), List.copyOf(members));
     }
 
-    /** Never empty. */
+    /** Within one generation this roster's address stands, so an operator can move a node by editing the file. */
+    public Roster merge(Roster heard) {
+        requireSameHistory(heard);
+        Roster later = heard.topology.epoch() > topology.epoch() ? heard : this;
+        var members = new ArrayList<Member>();
+        for (int node = 0; node < later.topology.nodes(); node++) {
+            members.add((heard.generationOf(node) > generationOf(node) ? heard : this).everyMember.get(node));
+        }
+        return new Roster(later.topology, List.copyOf(members));
+    }
+
+    /** -1 for a number that it has never heard of. */
+    public int generationOf(int node) {
+        return node < everyMember.size() ? everyMember.get(node).generation() : -1;
+    }
+
+    /** Which replicas are readers matters to no promise, so files may differ in that. */
+    private void requireSameHistory(Roster heard) {
+        Topology other = heard.topology;
+        boolean agree = other.foundingGroups() == topology.foundingGroups();
+        for (int node = 0; node < Math.min(other.nodes(), topology.nodes()); node++) {
+            Member own = everyMember.get(node);
+            Member theirs = heard.everyMember.get(node);
+            agree &= own.id().equals(theirs.id())
+                    && (own.generation() != theirs.generation() || Arrays.equals(own.publicKey(), theirs.publicKey()));
+        }
+        if (other.epoch() == topology.epoch()) {
+            agree &= other.nodeNumbers().equals(topology.nodeNumbers())
+                    && other.voting() == topology.voting()
+                    && other.version() == topology.version();
+        }
+        if (!agree) {
+            throw new ClusterException("two accounts of the cluster disagree: " + topology + ", and " + other
+                    + ". Only Stillframe's commands may change its groups and replicas, and from one cluster.toml");
+        }
+    }
+
     public byte[] toBytes() {
-        var text = new StringBuilder("# The nodes that have been replaced.\n");
-        replaced.forEach(member -> text.append(ClusterFileText.of(member)));
-        return text.toString().getBytes(StandardCharsets.UTF_8);
+        return everyMember.stream()
+                .map(member -> RosterText.of(member, seatOf(member)))
+                .collect(Collectors.joining("", RosterText.head(topology), ""))
+                .getBytes(UTF_8);
+    }
+
+    Seat seatOf(Member member) {
+        return topology.seats().get(member.node());
     }
 }

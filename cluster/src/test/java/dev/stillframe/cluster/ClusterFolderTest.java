@@ -77,8 +77,10 @@ class ClusterFolderTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            format = 1       | format = 2           | format must be 1 for this version
-            groups = 1       | groups == 1          | line 3 is not TOML
+            format = 2       | format = 3           | format must be 1 or 2 for this version
+            version = 2      | version = 3          | the cluster has recorded version 3
+            number = 1       | number = 0           | nodes[1].number must be a number that no other node has
+            groups = 1       | groups == 1          | line 4 is not TOML
             groups = 1       | groups\u00a0= 1      | groups<U+00A0>= 1
             groups = 1       | ''                   | groups is missing
             groups = 1       | groups = 2           | need 6 [[nodes]], but there are 3
@@ -88,7 +90,7 @@ class ClusterFolderTest {
             call_depth = 16  | call_depth = 1.5     | limits.call_depth must be a whole number from 1
             http_port = 7001 | http_port = 7000     | port 7000 of 127.0.0.1 is used twice, by g0-r0 and g0-r1
             http_port = 7001 | http_port = 70010    | nodes[1].http_port must be a whole number from 1 to 65535
-            "g0-r1"          | "g0-r0"              | nodes[1].id must be one of g0-r0 to g0-r2, each once
+            "g0-r1"          | "g0-r0"              | g0-r0 is there twice
             "127.0.0.1"      | "db.example"         | nodes[0].host must be loopback while tls = false
             "127.0.0.1"      | "127.0.0.1:80"       | nodes[0].host must be a host name or an IP address
             public_key = "   | public_key = "0      | nodes[0].public_key must be 64 hexadecimal digits

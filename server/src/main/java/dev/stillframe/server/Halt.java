@@ -31,6 +31,11 @@ final class Halt {
         Runtime.getRuntime().halt(REPLACED);
     }
 
+    static void removed() {
+        LOG.info("stopping for good: this node was removed from the cluster");
+        Runtime.getRuntime().halt(REPLACED);
+    }
+
     static void onFailure(Runnable work) {
         try {
             work.run();

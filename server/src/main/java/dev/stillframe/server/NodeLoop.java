@@ -3,11 +3,14 @@ package dev.stillframe.server;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.DataFolder;
 import dev.stillframe.cluster.Faults;
+import dev.stillframe.cluster.Identity;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
+import dev.stillframe.cluster.Roster;
 import dev.stillframe.core.catalog.Catalog;
-import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.cluster.Settings;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.cluster.Version;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.wire.MalformedException;
 import dev.stillframe.server.http.HttpBudget;
@@ -16,6 +19,7 @@ import dev.stillframe.server.lane.Lanes;
 import dev.stillframe.server.link.FaultyInbox;
 import dev.stillframe.server.link.Inbox;
 import dev.stillframe.server.link.Links;
+import dev.stillframe.server.link.Membership;
 import dev.stillframe.server.net.PolledLoop;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
@@ -45,10 +49,13 @@ final class NodeLoop {
     private static final Logger LOG = LoggerFactory.getLogger(NodeLoop.class);
     private static final long MAX_WAIT_MICROS = 250_000;
     private static final long SWEEP_NANOS = 1_000_000_000;
+    private static final long ADOPTION_WAIT_NANOS = 100_000;
 
     private final Transport transport = new Transport();
     private final PolledLoop loop = transport.loop();
     private final FaultyDisk disk;
+    private final RosterFile rosterFile;
+    private final Settings settings;
     private final FaultyInbox inbox;
     private final Links links;
     private final Replica replica;
@@ -60,27 +67,24 @@ final class NodeLoop {
     private Catalog catalog = Catalog.EMPTY;
     private boolean stopping;
     private boolean restarting;
+    private boolean removed;
     private long turnNanos;
 
-    NodeLoop(NodeFolder folder, boolean allowFaults) throws IOException {
-        ClusterConfig config = folder.config();
+    NodeLoop(NodeFolder folder, NodeOptions options) throws IOException {
         Member self = folder.member();
         long heapBytes = Runtime.getRuntime().maxMemory();
-        byte[] secret = folder.clusterSecret();
-        var settings = new Settings(
-                config.topology(),
-                self.node(),
-                config.limits().within(heapBytes),
-                secret,
-                folder.signingKey(),
-                Memory.sharedPartOf(heapBytes));
         Tls tls = Tls.of(folder);
         disk = new FaultyDisk(DataFolder.lock(folder.data()));
-        inbox = new FaultyInbox(config, loop, new ReplicaInbox());
+        boolean identified = Identity.check(folder);
+        rosterFile = new RosterFile(folder, disk);
+        ClusterConfig config = rosterFile.load();
+        settings = NodeSettings.of(folder, config, options);
+        var membership = new Membership(config, this::take);
+        inbox = new FaultyInbox(membership, options.linkDelayMicros(), loop, new ReplicaInbox());
         links = new Links(
-                new RosterFile(folder, disk).load(),
+                membership,
                 self.node(),
-                secret,
+                settings.tokenSecret(),
                 heapBytes,
                 transport,
                 tls,
@@ -89,13 +93,17 @@ final class NodeLoop {
         // Recover before listening: a peer or client that is refused goes elsewhere at once.
         var host = new RealHost(links, inbox, disk, loop, stalls);
         replica = Replica.start(settings, host);
+        if (!identified) {
+            Adoption.adopt(folder, replica, () -> loop.run(ADOPTION_WAIT_NANOS));
+        }
         links.listen(address(self, self.linkPort()));
 
         Executor aside = threads("reports", 1);
         ReplicaGuard guard = use -> Halt.onFailure(() -> use.accept(replica));
         var access = new Access(config);
-        var reports = new Reports(config, self.id(), folder.data(), guard, this::gauges, this::calls, aside, loop);
-        var admin = new AdminRoutes(guard, reports, links::announce, allowFaults ? this::inject : null);
+        var reports = new Reports(
+                membership::config, self.id(), folder.data(), guard, this::gauges, this::calls, aside, loop);
+        var admin = new AdminRoutes(guard, reports, links::announce, options.allowFaults() ? this::inject : null);
         var shared = new Shared(config.limits(), access, loop, guard, reports, admin);
         httpBudget = new HttpBudget(
                 HttpBudget.connectionsWithin(heapBytes, Machine.descriptorsForClients()),
@@ -114,11 +122,13 @@ final class NodeLoop {
         var keys = new KeyWatcher(folder.clusterFile(), access::replaceKeys);
         checkKeys = () -> aside.execute(keys);
         LOG.info(
-                "{} serves {} (pid {}, heap {} MiB, {} lanes, {}, TLS {})",
+                "{} serves {} (Stillframe {}, pid {}, heap {} MiB, store {} MiB, {} lanes, {}, TLS {})",
                 self.id(),
                 config.url(self),
+                Version.release(),
                 ProcessHandle.current().pid(),
                 heapBytes >> 20,
+                settings.storeBytes() >> 20,
                 laneCount,
                 transport.name(),
                 tls.name());
@@ -132,6 +142,9 @@ final class NodeLoop {
             boolean watchful = tendLanes() || stopping;
             sweepIfDue();
             awaitEvents(watchful ? Math.min(idleMicros, Lanes.CHECK_NANOS / 1000) : idleMicros);
+        }
+        if (removed) {
+            Halt.removed();
         }
     }
 
@@ -178,6 +191,25 @@ final class NodeLoop {
             restarting = false;
             drain();
         }));
+    }
+
+    /** A node that has been removed keeps its old topology for its last calls. */
+    private boolean take(Roster roster) {
+        rosterFile.keep(roster);
+        Topology next = roster.topology();
+        if (!next.hasNode(settings.self())) {
+            removed = true;
+            loop.execute(() -> Halt.onFailure(this::drain));
+            return false;
+        }
+        if (!settings.hasRoomFor(next)) {
+            LOG.info("restarting: the cluster has more than doubled since this node started");
+            Restart.now();
+        }
+        if (next.epoch() > settings.topology().epoch()) {
+            Halt.onFailure(() -> replica.adopt(next));
+        }
+        return true;
     }
 
     private void restart(String reason) {

@@ -21,12 +21,12 @@ public final class NodeMain {
     private NodeMain() {}
 
     /** Runs until a signal or a failure ends the process. */
-    public static void run(Path path, boolean allowFaults) throws InterruptedException {
+    public static void run(Path path, NodeOptions options) throws InterruptedException {
         NodeFolder folder = NodeFolder.open(path);
         var started = new CompletableFuture<NodeLoop>();
         Runnable life = () -> {
             try {
-                started.complete(new NodeLoop(folder, allowFaults));
+                started.complete(new NodeLoop(folder, options));
             } catch (IOException | MalformedException | ClusterException e) {
                 started.completeExceptionally(e);
                 return;

@@ -48,8 +48,9 @@ record ProvenGroup(long height, ProvenRows rows) {
                         + " did not make of this header. It was altered, or is from another cluster");
             }
         }
-        if (signers.size() < topology.majority()) {
-            throw new InvalidProof(certificate + " has " + signers.size() + " of the " + topology.majority()
+        int majority = keys.majorityAt(evidence.excerpt().headers().getLast().stamp());
+        if (signers.size() < majority) {
+            throw new InvalidProof(certificate + " has " + signers.size() + " of the " + majority
                     + " signatures that make a majority");
         }
     }

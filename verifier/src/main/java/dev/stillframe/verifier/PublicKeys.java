@@ -1,5 +1,6 @@
 package dev.stillframe.verifier;
 
+import dev.stillframe.cluster.Changes.FormerSize;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.core.cluster.Topology;
@@ -9,26 +10,41 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 /** The keys that check a cluster's signatures. A node that was replaced has several, so that old proofs still hold. */
 public final class PublicKeys {
     private final Topology topology;
+    private final List<FormerSize> formerSizes;
     private final List<List<byte[]>> byNode;
 
     /** {@code byNode} has each node's 32-byte Ed25519 keys, in the order g0-r0, g0-r1 and so on. */
     public PublicKeys(Topology topology, List<List<byte[]>> byNode) {
+        this(topology, byNode, List.of());
+    }
+
+    private PublicKeys(Topology topology, List<List<byte[]>> byNode, List<FormerSize> formerSizes) {
         if (byNode.size() != topology.nodes()
                 || byNode.stream().flatMap(List::stream).anyMatch(key -> key.length != Ed25519.PUBLIC_KEY_SIZE)) {
             throw new IllegalArgumentException("expected keys of 32 bytes for each of " + topology.nodes() + " nodes");
         }
         this.topology = topology;
+        this.formerSizes = formerSizes;
         this.byNode = byNode.stream().map(List::copyOf).toList();
     }
 
     public static PublicKeys of(ClusterConfig cluster) {
         return new PublicKeys(
                 cluster.topology(),
-                cluster.members().stream().map(Member::publicKeys).toList());
+                cluster.everyMember().stream().map(Member::publicKeys).toList(),
+                cluster.changes().formerSizes());
     }
 
     Topology topology() {
         return topology;
+    }
+
+    /** The fewest signatures that made a majority at any time when a block with this stamp could be certified. */
+    int majorityAt(long stamp) {
+        return formerSizes.stream()
+                .filter(size -> stamp <= size.untilStamp())
+                .mapToInt(size -> size.voting() / 2 + 1)
+                .reduce(topology.majority(), Math::min);
     }
 
     boolean hasSigned(int node, byte[] statement, byte[] signature) {

@@ -5,6 +5,7 @@ import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Changes;
 import dev.stillframe.core.ledger.Header;
 import dev.stillframe.core.ledger.Tally;
+import dev.stillframe.core.state.Snapshot;
 import dev.stillframe.core.wire.Sha256;
 
 /** Turns a group's state at a frame into the first state of a new group. */
@@ -19,17 +20,21 @@ public final class Restoration {
         Tally tally = saved.header().tally();
         var atFrame = new Tally(
                 tally.wallMicros() + frame - saved.stamp(), tally.runningMicros(), tally.keyBytes(), tally.ids());
+        return opening(saved.header(), saved.height() + 1, frame, atFrame, saved.state());
+    }
+
+    static Checkpoint opening(Header source, long height, long stamp, Tally tally, Snapshot state) {
         var header = new Header(
                 Header.FORMAT,
-                saved.height() + 1,
+                height,
                 0,
-                frame,
-                saved.header().regime(),
-                atFrame,
-                saved.digest(),
+                stamp,
+                source.regime(),
+                tally,
+                source.digest(),
                 new byte[Sha256.BYTES],
                 Changes.NONE.hash(),
-                saved.header().root());
-        return AppliedBlock.base(header, saved.state()).checkpoint();
+                state.rootHash());
+        return AppliedBlock.base(header, state).checkpoint();
     }
 }

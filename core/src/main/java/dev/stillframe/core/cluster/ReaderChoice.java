@@ -3,7 +3,9 @@ package dev.stillframe.core.cluster;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /** How many readers a cluster has unless told otherwise, and which followers they are. */
 public final class ReaderChoice {
@@ -32,12 +34,13 @@ public final class ReaderChoice {
                 .toList();
         List<Integer> readers = new ArrayList<>(topology.readers());
         List<Integer> left = new ArrayList<>(candidates(topology));
-        Comparator<Integer> best = fewest(readers, hostOf)
-                .thenComparing(fewest(readers, topology::groupOf))
-                .thenComparing(fewest(leaders, hostOf))
-                .thenComparing(fewest(readers, topology::replicaOf));
         for (int added = 0; added < count && !left.isEmpty(); added++) {
-            Integer chosen = left.stream().min(best).orElseThrow();
+            Integer chosen = left.stream()
+                    .min(fewest(readers, hostOf)
+                            .thenComparing(fewest(readers, topology::groupOf))
+                            .thenComparing(fewest(leaders, hostOf))
+                            .thenComparing(fewest(readers, topology::replicaOf)))
+                    .orElseThrow();
             left.remove(chosen);
             readers.add(chosen);
         }
@@ -52,8 +55,7 @@ public final class ReaderChoice {
     }
 
     private static Comparator<Integer> fewest(List<Integer> among, IntFunction<?> trait) {
-        return Comparator.comparingLong(node -> among.stream()
-                .filter(other -> trait.apply(other).equals(trait.apply(node)))
-                .count());
+        Map<Object, Long> counts = among.stream().collect(Collectors.groupingBy(trait::apply, Collectors.counting()));
+        return Comparator.comparingLong(node -> counts.getOrDefault(trait.apply(node), 0L));
     }
 }

@@ -49,6 +49,19 @@ public final class Settings {
         return topology;
     }
 
+    /** Whether its arrays have room for that topology. If not, it must start again to take it. */
+    public boolean hasRoomFor(Topology later) {
+        return later.groups() <= groupRoom && later.nodes() <= nodeRoom;
+    }
+
+    /** Only the replica calls this, on its own thread. */
+    public void adopt(Topology later) {
+        if (later.epoch() <= topology.epoch() || !later.hasNode(self) || !hasRoomFor(later)) {
+            throw new IllegalArgumentException(topology.nodeName(self) + " cannot go on to " + later);
+        }
+        topology = later;
+    }
+
     /** Every group's number is below this for as long as the node runs, so it is the size for an array of groups. */
     public int groupRoom() {
         return groupRoom;

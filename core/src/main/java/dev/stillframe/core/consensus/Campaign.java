@@ -1,5 +1,6 @@
 package dev.stillframe.core.consensus;
 
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.consensus.Message.Ballot;
 import dev.stillframe.core.consensus.Message.VoteRequest;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ final class Campaign implements Role {
         this.nonce = member.drawNonce();
         this.startedMicros = member.nowMicros();
         this.expiresMicros = expiresMicros;
-        this.ballots = new Ballot[member.replicas];
+        this.ballots = new Ballot[Topology.MOST_REPLICAS];
     }
 
     static Campaign forPreVotes(RaftMember member, Waiver waiver) {
@@ -63,12 +64,13 @@ final class Campaign implements Role {
     }
 
     boolean isWon() {
-        Quorum quorum = new Quorum(member.replicas);
-        quorum.add(member.standing());
+        Quorum quorum = new Quorum(member.voting());
+        quorum.add(member.self, member.standing());
         boolean refused = false;
-        for (Ballot ballot : ballots) {
+        for (int replica = 0; replica < member.voting(); replica++) {
+            Ballot ballot = ballots[replica];
             if (ballot != null && ballot.granted()) {
-                quorum.add(ballot.standing());
+                quorum.add(replica, ballot.standing());
             }
             refused |= ballot != null && !ballot.granted();
         }
@@ -89,7 +91,7 @@ final class Campaign implements Role {
                     waiver.isOrderedHere(),
                     member.entries.lastIndex(),
                     member.entries.lastTerm());
-            for (int replica = 0; replica < member.replicas; replica++) {
+            for (int replica = 0; replica < member.voting(); replica++) {
                 if (replica != member.self) {
                     member.send(replica, request);
                 }

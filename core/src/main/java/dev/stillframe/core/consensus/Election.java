@@ -35,8 +35,8 @@ final class Election {
         this.member = member;
         this.waiver = new Waiver(member);
         this.announcedTerm = member.term();
-        this.role =
-                new Following(member, RaftMember.NOBODY, member.self == member.preferred ? 0 : Timing.ELECTION_MICROS);
+        this.role = new Following(
+                member, RaftMember.NOBODY, member.self == member.preferred() ? 0 : Timing.ELECTION_MICROS);
     }
 
     Role role() {
@@ -70,7 +70,7 @@ final class Election {
                 }
             }
             case TakeOver _ -> {
-                if (current && role.leader() == from && !member.abstaining) {
+                if (current && role.leader() == from && !member.isAbstaining()) {
                     campaign();
                 }
             }
@@ -104,8 +104,8 @@ final class Election {
             owedBallot = RaftMember.NOBODY;
             postponeCampaign(Timing.CAMPAIGN_MICROS + patienceMicros());
         }
-        boolean mayCampaign = !member.abstaining && !member.isDiskStalled() && member.log.isVoteDurable();
-        if (role instanceof Campaign && member.abstaining) {
+        boolean mayCampaign = !member.isAbstaining() && !member.isDiskStalled() && member.log.isVoteDurable();
+        if (role instanceof Campaign && member.isAbstaining()) {
             standBy();
         } else if (role.hasExpired()) {
             if (mayCampaign && !(role instanceof Leadership)) {

@@ -151,7 +151,7 @@ final class Following implements Role {
     @Override
     public String waitingFor() {
         if (leader == RaftMember.NOBODY) {
-            return member.abstaining ? "another replica to lead, since this one abstains" : "an election";
+            return member.isAbstaining() ? "another replica to lead, since this one abstains" : "an election";
         }
         if (diverged) {
             return "an operator: this replica holds committed entries that the leader " + member.name(leader)

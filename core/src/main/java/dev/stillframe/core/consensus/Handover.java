@@ -19,7 +19,7 @@ final class Handover {
     private int failures;
     private boolean givenUp;
 
-    /** Since when the preferred replica has kept up, and no handover has failed. */
+    /** Since when a better leader has kept up, and no handover has failed. */
     private long steadySinceMicros;
 
     Handover(RaftMember member, List<Progress> followers) {
@@ -41,7 +41,7 @@ final class Handover {
     private void begin(int replica) {
         if (!underWay
                 && replica != member.self
-                && (replica != RaftMember.NOBODY || member.abstaining || best() != null)) {
+                && (replica != RaftMember.NOBODY || member.isAbstaining() || best() != null)) {
             underWay = true;
             wanted = replica;
             deadlineMicros = member.nowMicros() + Timing.HANDOVER_MICROS;
@@ -52,23 +52,40 @@ final class Handover {
         long now = member.nowMicros();
         if (underWay && now >= deadlineMicros) {
             underWay = false;
-            givenUp = member.abstaining;
+            givenUp = member.isAbstaining();
             failures++;
             steadySinceMicros = now;
         }
-        Progress preferred = find(member.preferred);
-        if (preferred == null || preferred.readiness() != Readiness.WILLING) {
+        Progress better = better();
+        if (better == null) {
             steadySinceMicros = now;
         }
         long backOffMicros = Timing.HAND_BACK_MICROS << Math.min(failures, MAX_DOUBLINGS);
-        if (member.abstaining || (isOutrunByFollowers() && (failures == 0 || now - deadlineMicros >= backOffMicros))) {
+        if (member.isAbstaining()
+                || (isOutrunByFollowers() && (failures == 0 || now - deadlineMicros >= backOffMicros))) {
             begin(RaftMember.NOBODY);
-        } else if (now - steadySinceMicros >= backOffMicros) {
-            begin(member.preferred);
+        } else if (better != null && now - steadySinceMicros >= backOffMicros) {
+            begin(better.replica);
         }
         if (underWay && now >= tellMicros) {
             tellHeir();
         }
+    }
+
+    /** The preferred replica if it is willing, or else, in a reader's place, any willing one that is no reader. */
+    private @Nullable Progress better() {
+        Progress found = null;
+        for (Progress follower : followers) {
+            boolean suits = member.isReader(member.self)
+                    ? !member.isReader(follower.replica)
+                    : follower.replica == member.preferred();
+            if (suits
+                    && follower.readiness() == Readiness.WILLING
+                    && (found == null || member.rank(follower.replica) < member.rank(found.replica))) {
+                found = follower;
+            }
+        }
+        return found;
     }
 
     /** A stall that all the disks share is no reason to move. */
@@ -91,6 +108,7 @@ final class Handover {
         return followers.stream()
                 .filter(follower -> follower.readiness() != Readiness.UNAVAILABLE)
                 .max(Comparator.comparing(Progress::readiness)
+                        .thenComparing(follower -> !member.isReader(follower.replica))
                         .thenComparingLong(Progress::matchIndex)
                         .thenComparingInt(follower -> -member.rank(follower.replica)))
                 .orElse(null);

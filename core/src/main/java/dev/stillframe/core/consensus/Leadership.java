@@ -1,8 +1,8 @@
 package dev.stillframe.core.consensus;
 
 import dev.stillframe.core.log.Entries;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Leads for one term: replicates, commits, and lets returning replicas join. */
 final class Leadership implements Role {
@@ -11,28 +11,51 @@ final class Leadership implements Role {
     private final Handover handover;
     private final RaftMember member;
     private final Entries entries;
-    private final List<Progress> followers;
+    private final List<Progress> followers = new ArrayList<>();
     private final long firstIndex;
     private final long electedMicros;
 
     /** Elected by an operator's override, and not yet backed by a real quorum. */
     private boolean waived;
 
+    /** The first entry that this leader made under an epoch. */
+    private long markIndex;
+
+    private long markedEpoch;
+
     Leadership(RaftMember member, boolean waived) {
         this.member = member;
         this.entries = member.entries;
         this.waived = waived;
         this.electedMicros = member.nowMicros();
-        this.followers = IntStream.range(0, member.replicas)
-                .filter(replica -> replica != member.self)
-                .mapToObj(replica -> new Progress(member, replica))
-                .toList();
+        regroup();
         this.handover = new Handover(member, followers);
         this.firstIndex = member.log.append(member.term(), EMPTY);
+        this.markedEpoch = member.epoch();
+        this.markIndex = firstIndex;
+    }
+
+    /** Takes on the replicas that the group has gained, and lets go of those that it has lost. */
+    void regroup() {
+        followers.removeIf(follower -> follower.replica >= member.replicas());
+        for (int replica = 0; replica < member.replicas(); replica++) {
+            if (replica != member.self && placeOf(replica) == followers.size()) {
+                followers.add(new Progress(member, replica));
+            }
+        }
+    }
+
+    /** A majority of that epoch knows of it and holds all that earlier ones committed, so the next may begin. */
+    long settledEpoch() {
+        return member.commitIndex >= markIndex && !waived ? markedEpoch : -1;
+    }
+
+    private int placeOf(int replica) {
+        return replica < member.self ? replica : replica - 1;
     }
 
     Progress follower(int replica) {
-        return followers.get(replica < member.self ? replica : replica - 1);
+        return followers.get(placeOf(replica));
     }
 
     @Override
@@ -47,11 +70,11 @@ final class Leadership implements Role {
 
     @Override
     public boolean hasExpired() {
-        Quorum alive = new Quorum(member.replicas);
-        alive.add(member.standing());
+        Quorum alive = new Quorum(member.voting());
+        alive.add(member.self, member.standing());
         for (Progress follower : followers) {
             if (follower.isAlive()) {
-                alive.add(follower.standing());
+                alive.add(follower.replica, follower.standing());
             }
         }
         return handover.hasGivenUp()
@@ -60,7 +83,7 @@ final class Leadership implements Role {
 
     boolean acceptsProposals() {
         return !handover.isUnderWay()
-                && !member.abstaining
+                && !member.isAbstaining()
                 && entries.bytesBetween(member.commitIndex, entries.lastIndex()) < member.budget.uncommittedBytes();
     }
 
@@ -84,13 +107,13 @@ final class Leadership implements Role {
         if (index < firstIndex || index <= member.commitIndex) {
             return;
         }
-        Quorum holders = new Quorum(member.replicas);
+        Quorum holders = new Quorum(member.voting());
         if (member.log.durableIndex() >= index) {
-            holders.add(member.standing());
+            holders.add(member.self, member.standing());
         }
         for (Progress follower : followers) {
             if (follower.matchIndex() >= index) {
-                holders.add(follower.standing());
+                holders.add(follower.replica, follower.standing());
             }
         }
         if (suffices(holders)) {
@@ -107,6 +130,10 @@ final class Leadership implements Role {
     public long turn() {
         commit();
         handover.turn();
+        if (markedEpoch != member.epoch() && !handover.isUnderWay()) {
+            markedEpoch = member.epoch();
+            markIndex = member.log.append(member.term(), EMPTY);
+        }
         boolean heartbeatsDue = false;
         for (Progress follower : followers) {
             heartbeatsDue |= follower.isHeartbeatDue();

@@ -69,7 +69,7 @@ final class Progress {
     Readiness readiness() {
         boolean keepsUp = member.nowMicros() - heardMicros < Timing.LOYALTY_MICROS
                 && member.commitIndex - matchIndex <= MAX_HEIR_LAG_ENTRIES;
-        return keepsUp ? readiness : Readiness.UNAVAILABLE;
+        return keepsUp && replica < member.voting() ? readiness : Readiness.UNAVAILABLE;
     }
 
     void linkDown() {
@@ -171,7 +171,7 @@ final class Progress {
     private void sendEntries() {
         Slice slice = entries.sliceAfter(sentIndex, member.budget.appendBytes());
         long transitMicros =
-                entries.bytesBetween(sentIndex, slice.lastIndex()) * (member.replicas - 1) / Timing.BYTES_PER_MICRO;
+                entries.bytesBetween(sentIndex, slice.lastIndex()) * (member.replicas() - 1) / Timing.BYTES_PER_MICRO;
         if (transitMicros > Timing.HEARTBEAT_MICROS && announcedIndex != sentIndex + 1) {
             // Heartbeats would queue behind these entries, so a warning goes a turn ahead of them.
             announcedIndex = sentIndex + 1;

@@ -1,7 +1,7 @@
 package dev.stillframe.core.consensus;
 
 /**
- * Counts replicas by their standing. One rule decides elections, commits and whether a leader may stay: any two quorums
+ * Counts the replicas that vote, by their standing. One rule decides elections, commits and whether a leader may stay: any two quorums
  * share a replica that remembers, as long as only a minority of disks is damaged, and only one of them unnoticed.
  */
 final class Quorum {
@@ -14,7 +14,10 @@ final class Quorum {
         this.replicas = replicas;
     }
 
-    void add(Standing standing) {
+    void add(int replica, Standing standing) {
+        if (replica >= replicas) {
+            return;
+        }
         present++;
         notBlank += standing == Standing.BLANK ? 0 : 1;
         joined += standing == Standing.JOINED ? 1 : 0;

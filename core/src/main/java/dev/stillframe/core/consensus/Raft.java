@@ -59,7 +59,7 @@ public final class Raft {
 
     /** Takes exactly one message from {@code message}. */
     public void receive(int replica, Decoder message) {
-        if (replica == member.self || replica < 0 || replica >= member.replicas) {
+        if (replica == member.self || replica < 0 || replica >= member.replicas()) {
             throw new MalformedException("a consensus message from " + replica + ", which is no peer");
         }
         member.readClock();
@@ -71,7 +71,9 @@ public final class Raft {
         member.readClock();
         if (election.role() instanceof Following following && following.leader() == replica) {
             following.suspectLeader();
-        } else if (election.role() instanceof Leadership leadership && replica != member.self) {
+        } else if (election.role() instanceof Leadership leadership
+                && replica != member.self
+                && replica < member.replicas()) {
             leadership.follower(replica).linkDown();
         }
     }
@@ -187,7 +189,7 @@ public final class Raft {
 
     /** While on, it gives up the lead and does not campaign, but still votes and acknowledges. */
     public void abstain(boolean on) {
-        member.abstaining = on;
+        member.abstain(on);
     }
 
     /**
@@ -197,6 +199,26 @@ public final class Raft {
     public void forceElection() {
         member.readClock();
         election.force();
+    }
+
+    /** Hears that the settings have a new topology. */
+    public void regroup() {
+        member.readClock();
+        if (election.role() instanceof Leadership leadership) {
+            leadership.regroup();
+        } else if (leader() >= member.replicas()) {
+            election.standBy();
+        }
+    }
+
+    /** The epoch under which it has committed an entry, if it leads, or else -1. */
+    public long settledEpoch() {
+        return election.role() instanceof Leadership leadership ? leadership.settledEpoch() : -1;
+    }
+
+    /** Whether its disk was empty at its start, and it has had no entry since. */
+    public boolean isEmpty() {
+        return member.standing() == Standing.BLANK && entries.lastIndex() == 0;
     }
 
     /** Why there is no leader, or why this replica has not joined. Null if all is well. */

@@ -15,10 +15,6 @@ final class RaftMember {
     private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
     final int self;
-    final int replicas;
-
-    /** The replica that should lead, so that the leaders of a cluster spread over its hosts. */
-    final int preferred;
 
     final Log log;
     final Entries entries;
@@ -30,7 +26,7 @@ final class RaftMember {
     private Encoder out = new Encoder();
 
     long commitIndex;
-    boolean abstaining;
+    private boolean abstaining;
     private long nonce;
     private boolean joined;
 
@@ -43,14 +39,45 @@ final class RaftMember {
         this.settings = settings;
         this.host = host;
         this.self = settings.replica();
-        this.replicas = settings.topology().replicas();
-        this.preferred = settings.group() % replicas;
+
         this.log = log;
         this.entries = log.entries();
         this.budget = budget;
         this.events = events;
         this.nonce = drawNonce();
         this.hostMicros = host.monotonicMicros();
+    }
+
+    /** Some may have no vote yet, or none any more. Those only follow. */
+    int replicas() {
+        return settings.topology().replicas();
+    }
+
+    /** The replicas below this number make up quorums. */
+    int voting() {
+        return settings.topology().voting();
+    }
+
+    long epoch() {
+        return settings.topology().epoch();
+    }
+
+    /** The replica that should lead, so that the leaders of a cluster spread over its hosts. */
+    int preferred() {
+        return settings.topology().preferredLeader(settings.group());
+    }
+
+    /** A reader's cores are for reads, and every held reply in the cluster would wait for a leader that is short of them. */
+    boolean isReader(int replica) {
+        return settings.topology().isReader(settings.topology().node(settings.group(), replica));
+    }
+
+    void abstain(boolean on) {
+        abstaining = on;
+    }
+
+    boolean isAbstaining() {
+        return abstaining || self >= voting();
     }
 
     /** Advances {@link #nowMicros}. */
@@ -99,9 +126,16 @@ final class RaftMember {
                 : Long.compare(lastIndex, entries.lastIndex());
     }
 
-    /** A replica's place in the line to lead, from zero. */
+    /** A replica's place in the line to lead, from zero. Readers come last. */
     int rank(int replica) {
-        return Math.floorMod(replica - preferred, replicas);
+        int preferred = preferred();
+        int ahead = 0;
+        for (int other = 0; other < voting(); other++) {
+            boolean sooner =
+                    Math.floorMod(other - preferred, replicas()) < Math.floorMod(replica - preferred, replicas());
+            ahead += (isReader(other) == isReader(replica) ? sooner : isReader(replica)) ? 1 : 0;
+        }
+        return ahead;
     }
 
     void flush(Runnable written) {
@@ -127,7 +161,7 @@ final class RaftMember {
     }
 
     private Readiness readiness() {
-        if (abstaining || !joined || isDiskStalled()) {
+        if (isAbstaining() || !joined || isDiskStalled()) {
             return Readiness.UNAVAILABLE;
         }
         return nowMicros < reluctantUntilMicros ? Readiness.RELUCTANT : Readiness.WILLING;
@@ -155,6 +189,6 @@ final class RaftMember {
     }
 
     String names(IntPredicate chosen) {
-        return IntStream.range(0, replicas).filter(chosen).mapToObj(this::name).collect(Collectors.joining(", "));
+        return IntStream.range(0, voting()).filter(chosen).mapToObj(this::name).collect(Collectors.joining(", "));
     }
 }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.backup.Founding;
 import dev.stillframe.core.backup.Pins;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
@@ -13,6 +14,7 @@ import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.consensus.Raft;
 import dev.stillframe.core.host.Disk;
 import dev.stillframe.core.host.Host;
+import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.metrics.Counters;
 import dev.stillframe.core.node.Node;
@@ -73,6 +75,45 @@ public final class Replica {
         if (node.topology().groupOf(peer) == node.group()) {
             replication.raft.linkDown(node.topology().replicaOf(peer));
         }
+    }
+
+    /**
+     * Goes on under a later topology, for which its settings must have room. The host has made that durable, and gives
+     * it to every peer ahead of any batch that is sent from now on.
+     */
+    public void adopt(Topology later) {
+        node.timers().refresh();
+        node.settings().adopt(later);
+        replication.raft.regroup();
+    }
+
+    /** Before the first turn, applies more of the log. Returns true once that is done, and its code is loaded or cannot be. */
+    public boolean replay() {
+        node.timers().refresh();
+        replication.applier.catchUp();
+        Ledger ledger = replication.ledger;
+        long next = ledger.tip().height() + 1;
+        boolean applied = next > replication.raft.lastIndex() || next < replication.raft.firstIndex();
+        return (applied && replication.catalogs.of(ledger.tip().state()) != null)
+                || replication.catalogs.problems().findAny().isPresent();
+    }
+
+    /** The shards of other groups that have rows in this one. */
+    public List<String> strayShards() {
+        return Strays.shards(catalog(), replication.ledger.tip().state(), node.group());
+    }
+
+    /** What a new group starts with. */
+    public byte[] founding() {
+        return Founding.of(replication.ledger.certified());
+    }
+
+    public Footing footing() {
+        return new Footing(
+                node.topology(),
+                node.settings().isReader(),
+                replication.raft.settledEpoch(),
+                replication.raft.isEmpty());
     }
 
     /** Takes a client's call. {@code done} is called exactly once, by the deadline. */
@@ -248,7 +289,8 @@ public final class Replica {
         if (done == null) {
             return;
         }
-        boolean handedOver = !replication.raft.isLeader() || node.topology().replicas() == 1;
+        boolean handedOver = !replication.raft.isLeader()
+                || (node.topology().voting() == 1 && node.settings().replica() == 0);
         if ((handedOver && protocols.reads.count() + protocols.updates.count() == 0)
                 || node.timers().isDue(drainUntil)) {
             drained = null;

@@ -26,7 +26,7 @@ public final class Survey {
         node.timers().refresh();
         if (node.now() >= nextRoundAt) {
             nextRoundAt = node.now() + ROUND_MICROS;
-            for (int peer = 0; peer < node.topology().nodes(); peer++) {
+            for (int peer : node.topology().nodeNumbers()) {
                 node.send(peer, new Poll());
             }
         }

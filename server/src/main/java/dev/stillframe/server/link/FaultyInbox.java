@@ -4,6 +4,7 @@ import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Faults;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
@@ -13,46 +14,51 @@ import java.util.concurrent.TimeUnit;
 public final class FaultyInbox implements Inbox {
     private record Delayed(long dueNanos, byte[] batch) {}
 
-    private final ClusterConfig config;
+    private final Membership membership;
+    private final long leastDelayNanos;
     private final ScheduledExecutorService loop;
     private final Inbox inbox;
     private final long maxDelayedBytes = Runtime.getRuntime().maxMemory() / 8;
     private final Map<Integer, ArrayDeque<Delayed>> delayed = new HashMap<>();
     private long delayedBytes;
-    private int[] delayMs;
-    private boolean[] dropped;
+    private Map<Integer, Integer> delayMs = Map.of();
+    private BitSet dropped = new BitSet();
 
-    public FaultyInbox(ClusterConfig config, ScheduledExecutorService loop, Inbox inbox) {
-        this.config = config;
+    /** Every batch waits {@code leastDelayMicros}, with or without a fault. */
+    public FaultyInbox(Membership membership, long leastDelayMicros, ScheduledExecutorService loop, Inbox inbox) {
+        this.membership = membership;
+        this.leastDelayNanos = TimeUnit.MICROSECONDS.toNanos(leastDelayMicros);
         this.loop = loop;
         this.inbox = inbox;
-        this.delayMs = new int[config.members().size()];
-        this.dropped = new boolean[config.members().size()];
     }
 
     /** Changes nothing if the faults name a node that does not exist. */
     public void inject(Faults faults) {
-        int[] newDelayMs = new int[delayMs.length];
-        boolean[] newDropped = new boolean[dropped.length];
-        faults.delayMs().forEach((peer, ms) -> newDelayMs[config.member(peer).node()] = ms);
-        faults.drop().forEach(peer -> newDropped[config.member(peer).node()] = true);
+        ClusterConfig config = membership.config();
+        var newDelayMs = new HashMap<Integer, Integer>();
+        var newDropped = new BitSet();
+        faults.delayMs()
+                .forEach((peer, ms) -> newDelayMs.put(config.member(peer).node(), ms));
+        faults.drop().forEach(peer -> newDropped.set(config.member(peer).node()));
         delayMs = newDelayMs;
         dropped = newDropped;
     }
 
     public boolean drops(int node) {
-        return dropped[node];
+        return dropped.get(node);
     }
 
     @Override
     public void receive(int node, byte[] batch, int length) {
-        if (dropped[node]) {
+        if (dropped.get(node)) {
             return;
         }
-        if (delayMs[node] == 0 && (delayedBytes == 0 || !delayed.containsKey(node))) {
+        long delayNanos = leastDelayNanos
+                + (delayMs.isEmpty() ? 0 : TimeUnit.MILLISECONDS.toNanos(delayMs.getOrDefault(node, 0)));
+        if (delayNanos == 0 && (delayedBytes == 0 || !delayed.containsKey(node))) {
             inbox.receive(node, batch, length);
         } else if (delayedBytes + length <= maxDelayedBytes) {
-            long delayNanos = TimeUnit.MILLISECONDS.toNanos(delayMs[node]);
+
             delayed.computeIfAbsent(node, _ -> new ArrayDeque<>())
                     .add(new Delayed(System.nanoTime() + delayNanos, Arrays.copyOf(batch, length)));
             delayedBytes += length;
@@ -75,7 +81,7 @@ public final class FaultyInbox implements Inbox {
     /** A partition hides a peer's death too. */
     @Override
     public void linkDown(int node) {
-        if (!dropped[node]) {
+        if (!dropped.get(node)) {
             inbox.linkDown(node);
         }
     }

@@ -3,6 +3,7 @@ package dev.stillframe.server.link;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.cluster.Version;
 import dev.stillframe.core.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
@@ -10,6 +11,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -18,7 +20,7 @@ import javax.crypto.spec.SecretKeySpec;
  * no use on another connection.
  *
  * <pre>
- * dialler:  hello = magic, version, groups, replicas, from, to, nonce
+ * dialler:  hello = magic, version, oldest and newest cluster version, from, to, nonce
  * acceptor: nonce, HMAC(acceptor, hello, nonce)
  * dialler:  HMAC(dialler, hello, nonce)
  * </pre>
@@ -27,15 +29,17 @@ final class Handshake {
     static final int MAX_FRAME_BYTES = 256;
 
     private static final int MAGIC = 0x53464c4b; // SFLK
-    private static final int VERSION = 7;
+    /** Of this exchange alone. What follows it goes by the cluster's {@link Version}. */
+    private static final int VERSION = 8;
+
     private static final int NONCE_BYTES = 16;
     private static final int HELLO_BYTES = 6 * Integer.BYTES + NONCE_BYTES;
     private static final String HMAC = "HmacSHA256";
 
     /** What all of a node's handshakes share. */
-    record Identity(Topology topology, int self, byte[] clusterSecret, SecureRandom random) {
+    record Identity(Supplier<Topology> topology, int self, byte[] clusterSecret, SecureRandom random) {
         boolean isSibling(int node) {
-            return topology.groupOf(node) == topology.groupOf(self);
+            return topology.get().areSiblings(node, self);
         }
     }
 
@@ -84,8 +88,8 @@ final class Handshake {
             hello = ByteBuffer.allocate(HELLO_BYTES)
                     .putInt(MAGIC)
                     .putInt(VERSION)
-                    .putInt(identity.topology().groups())
-                    .putInt(identity.topology().replicas())
+                    .putInt(Version.oldest())
+                    .putInt(Version.newest())
                     .putInt(identity.self())
                     .putInt(peer)
                     .put(nonce())
@@ -118,11 +122,16 @@ final class Handshake {
         int version = in.getInt();
         require(version == VERSION, "it speaks version " + version + " of the link protocol, not " + VERSION);
         require(in.limit() == HELLO_BYTES, "its hello has the wrong size");
+        int oldest = in.getInt();
+        int newest = in.getInt();
         require(
-                new Topology(in.getInt(), in.getInt()).equals(identity.topology()),
-                "its cluster has other numbers of groups and replicas");
+                oldest <= Version.newest() && newest >= Version.oldest(),
+                "it runs under cluster versions " + oldest + " to " + newest + ", and this release under "
+                        + Version.oldest() + " to " + Version.newest() + ". Upgrade one release at a time");
         int from = in.getInt();
-        require(from >= 0 && from < identity.topology().nodes() && from != identity.self(), "it is no peer");
+        require(
+                from >= 0 && from < identity.topology().get().nodes() && from != identity.self(),
+                "it is no peer, or has yet to be announced");
         require(in.getInt() == identity.self(), "it meant to reach another node, so the cluster files differ");
         return from;
     }

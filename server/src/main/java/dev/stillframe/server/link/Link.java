@@ -1,6 +1,7 @@
 package dev.stillframe.server.link;
 
 import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.wire.Sha256;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One connection: a handshake, then batches both ways. An empty frame says that the next is a notice. That is the
- * sender's roster, which goes first and again before the batch that follows any change, or else it is empty, and
- * announces a close that is no failure.
+ * sender's roster, which goes again before the batch that follows any change, or else it is empty, and announces a close
+ * that is no failure. The first notice is only the roster's fingerprint, since the two ends nearly always agree.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is reported.
 final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sink {
@@ -22,6 +23,9 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
 
     private static final int MAX_BACKLOG_BYTES = 16 << 20;
     private static final int HANDSHAKE_TIMEOUT_S = 10;
+
+    /** No roster starts with this byte. */
+    private static final byte FINGERPRINT = 0;
 
     /** Hears what becomes of a link. */
     interface Listener {
@@ -89,6 +93,12 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
             told = listener.notice();
             tell(told);
         }
+    }
+
+    private static byte[] fingerprintOf(byte[] roster) {
+        byte[] fingerprint = Sha256.of(roster);
+        fingerprint[0] = FINGERPRINT;
+        return fingerprint;
     }
 
     private void tell(byte[] notice) {
@@ -167,7 +177,8 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
         if (!handshake.isDone()) {
             handshake.receive(Arrays.copyOf(bytes, length), this::send);
             if (handshake.isDone()) {
-                tellRoster();
+                told = listener.notice();
+                tell(fingerprintOf(told));
             }
         } else if (noticeFollows) {
             noticeFollows = false;
@@ -186,8 +197,15 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
             close(null);
             return;
         }
-        listener.noticed(peer(), notice);
+        if (notice[0] != FINGERPRINT) {
+            listener.noticed(peer(), notice);
+        } else if (!Arrays.equals(notice, fingerprintOf(listener.notice()))) {
+            told = null;
+            tellRoster();
+            return;
+        }
         if (!established && !closed) {
+            tellRoster();
             established = true;
             listener.established(this);
         }

@@ -1,5 +1,6 @@
 package dev.stillframe.server.link;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.Roster;
@@ -8,11 +9,13 @@ import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
 import io.netty.channel.Channel;
 import java.io.EOFException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
@@ -40,9 +43,10 @@ public final class Links {
     private final Executor resolver;
     private final Inbox inbox;
     private final long maxBacklogBytes;
+    private final long maxStrangers = Math.clamp(mostDescriptors() / 8, 1, MAX_STRANGERS);
     private final Arrivals arrivals;
     private final byte[] scratch = new byte[SCRATCH_BYTES];
-    private final Peer[] peers;
+    private Peer[] peers = {};
 
     /** Accepted links that have proved nothing yet, oldest first. */
     private final SequencedSet<Link> strangers = new LinkedHashSet<>();
@@ -62,15 +66,24 @@ public final class Links {
             Executor resolver,
             Inbox inbox) {
         this.membership = membership;
-        this.identity = new Handshake.Identity(membership.topology(), self, secret, new SecureRandom());
+        this.identity = new Handshake.Identity(membership::topology, self, secret, new SecureRandom());
         this.transport = transport;
         this.tls = tls;
         this.resolver = resolver;
         this.inbox = inbox;
         this.maxBacklogBytes = Math.max(heapBytes / 8, 32 << 20);
         this.arrivals = new Arrivals(heapBytes);
-        this.peers = new Peer[membership.topology().nodes()];
-        Arrays.setAll(peers, node -> new Peer(self < node));
+        meetPeers();
+    }
+
+    private static long mostDescriptors() {
+        return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
+    }
+
+    private void meetPeers() {
+        Peer[] known = peers;
+        peers = new Peer[membership.topology().nodes()];
+        Arrays.setAll(peers, node -> node < known.length ? known[node] : new Peer(identity.self() < node));
     }
 
     public void listen(InetSocketAddress address) {
@@ -81,6 +94,9 @@ public final class Links {
     public void send(int node, byte[] batch, int length) {
         if (length <= 0 || length > Link.MAX_BATCH_BYTES) {
             throw new IllegalArgumentException("a link cannot carry a batch of " + length + " bytes");
+        }
+        if (!membership.topology().hasNode(node)) {
+            return;
         }
         Peer peer = peers[node];
         Link link = peer.link();
@@ -109,16 +125,18 @@ public final class Links {
         return length <= Arrivals.SMALL_BYTES || identity.isSibling(node) || backlogBytes() <= 2 * maxBacklogBytes;
     }
 
-    /** Cuts off the machines that a roster replaces. */
-    public void learn(Roster roster) {
-        membership.learn(roster).forEach(holder -> peers[holder.node()].replaced());
+    /** Cuts off the machines that a roster replaces or removes. */
+    private void learn(Roster roster) {
+        List<Integer> ousted = membership.learn(roster);
+        meetPeers();
+        ousted.forEach(node -> peers[node].ousted());
     }
 
-    /** Takes an operator's roster, and throws unless this node then agrees with it. */
+    /** Takes an operator's roster, unless it is out of date. */
     public void announce(byte[] text) {
         Roster roster = membership.parse(text);
+        membership.requireCurrent(roster);
         learn(roster);
-        membership.requireAgrees(roster);
     }
 
     /** Call this once a second. */
@@ -160,7 +178,7 @@ public final class Links {
     }
 
     private void accept(Channel channel) {
-        if (strangers.size() >= MAX_STRANGERS) {
+        if (strangers.size() >= maxStrangers) {
             strangers.getFirst().close(new EOFException("too many handshakes are under way"));
         }
         tls.acceptPeer(channel);
@@ -225,6 +243,9 @@ public final class Links {
             if (roster.generationOf(node) < membership.member(node).generation()) {
                 throw new MalformedException(
                         "it is the old " + membership.member(node).id() + ", which was replaced");
+            }
+            if (!membership.topology().hasNode(node)) {
+                throw new MalformedException(membership.member(node).id() + " was removed from the cluster");
             }
         }
 

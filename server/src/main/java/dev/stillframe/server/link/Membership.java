@@ -5,34 +5,37 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.Roster;
 import dev.stillframe.core.cluster.Topology;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Which machine holds each slot, as far as this node knows. It starts from the cluster file, and only moves on. */
+/**
+ * Who is in the cluster, as far as this node knows. It starts from the cluster file, and only moves on. The node's
+ * thread changes it, and any may read it.
+ */
 public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
-    private final ClusterConfig config;
-    private final Consumer<Membership> keep;
-    private final List<Member> members;
-    private Roster roster;
+    private final Predicate<Roster> take;
+    private volatile ClusterConfig config;
     private byte[] notice;
 
-    /** {@code keep} makes each change durable, before anyone hears of it. */
-    public Membership(ClusterConfig config, Consumer<Membership> keep) {
+    /** {@code take} makes each change durable before anyone hears of it, and says whether this node goes along. */
+    public Membership(ClusterConfig config, Predicate<Roster> take) {
         this.config = config;
-        this.keep = keep;
-        this.members = new ArrayList<>(config.members());
-        this.roster = Roster.of(members);
-        this.notice = roster.toBytes();
+        this.take = take;
+        this.notice = config.roster().toBytes();
     }
 
-    public Member member(int node) {
-        return members.get(node);
+    /** The cluster file as it was at the start, with the latest roster. */
+    public ClusterConfig config() {
+        return config;
+    }
+
+    Member member(int node) {
+        return config.member(node);
     }
 
     Topology topology() {
@@ -40,40 +43,52 @@ public final class Membership {
     }
 
     /** The roster as links carry it. It is the same array until something changes. */
-    public byte[] notice() {
+    byte[] notice() {
         return notice;
     }
 
-    public Roster parse(byte[] text) {
-        return Arrays.equals(text, notice) ? roster : Roster.parse(text, config);
+    Roster parse(byte[] text) {
+        return Arrays.equals(text, notice) ? config.roster() : Roster.parse(text, config);
     }
 
-    /** Returns the slots that have a new holder. */
-    public List<Member> learn(Roster heard) {
-        var news = new ArrayList<Member>();
-        for (Member holder : heard.replaced()) {
-            if (holder.generation() > member(holder.node()).generation()) {
-                LOG.info("{} is now generation {}, on {}", holder.id(), holder.generation(), holder.host());
-                members.set(holder.node(), holder);
-                news.add(holder);
-            }
+    /** Returns the nodes whose machines, as it knew them, are no longer in the cluster. */
+    List<Integer> learn(Roster heard) {
+        Roster before = config.roster();
+        Roster merged = before.merge(heard);
+        List<Integer> ousted = before.topology().nodeNumbers().stream()
+                .filter(node ->
+                        !merged.topology().hasNode(node) || merged.generationOf(node) > before.generationOf(node))
+                .toList();
+        if ((ousted.isEmpty() && merged.topology().epoch() == before.topology().epoch()) || !take.test(merged)) {
+            return List.of();
         }
-        if (!news.isEmpty()) {
-            roster = Roster.of(members);
-            notice = roster.toBytes();
-            keep.accept(this);
-        }
-        return news;
+        config = config.with(merged);
+        notice = merged.toBytes();
+        LOG.info("the cluster is now {}", merged.topology());
+        ousted.stream()
+                .filter(merged.topology()::hasNode)
+                .map(this::member)
+                .forEach(holder ->
+                        LOG.info("{} is now generation {}, on {}", holder.id(), holder.generation(), holder.host()));
+        return ousted;
     }
 
-    /** Refuses a roster that gives a slot to anyone but its holder, as an operator's old cluster file would. */
-    void requireAgrees(Roster proposed) {
-        for (Member claimant : proposed.replaced()) {
-            Member holder = member(claimant.node());
-            if (!Arrays.equals(holder.publicKey(), claimant.publicKey())) {
-                throw new ClusterException(holder.id() + " is already generation " + holder.generation() + " on "
-                        + holder.host() + ", so this copy of cluster.toml is out of date");
+    /** Refuses a roster that an operator made from an old cluster file. */
+    void requireCurrent(Roster proposed) {
+        for (Member claimant : proposed.everyMember()) {
+            int generation = config.roster().generationOf(claimant.node());
+            if (generation >= claimant.generation()
+                    && !Arrays.equals(member(claimant.node()).publicKey(), claimant.publicKey())) {
+                throw outOfDate(claimant.id() + " is already generation " + generation + " on "
+                        + member(claimant.node()).host());
             }
         }
+        if (proposed.topology().epoch() < topology().epoch()) {
+            throw outOfDate("the cluster is already " + topology());
+        }
+    }
+
+    private static ClusterException outOfDate(String why) {
+        return new ClusterException(why + ", so this copy of cluster.toml is out of date");
     }
 }

@@ -110,11 +110,11 @@ final class Peer {
         }
     }
 
-    /** The slot has a new holder, so every link to it so far is to the wrong machine. */
-    void replaced() {
+    /** The seat is empty or has a new holder, so every link to it so far is to the wrong machine. */
+    void ousted() {
         Stream.of(dialled, accepted)
                 .filter(Objects::nonNull)
-                .forEach(link -> link.close(new EOFException("it was replaced")));
+                .forEach(link -> link.close(new EOFException("it was replaced or removed")));
     }
 
     void forget(Link link) {

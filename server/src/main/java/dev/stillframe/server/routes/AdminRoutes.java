@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The paths under {@code /v1/admin/}. {@link Routes} has checked the key. */
 public final class AdminRoutes {
     private static final int LOG_PAGE_BYTES = 1 << 20;
+    private static final int ROSTER_BYTES = 4 << 20;
 
     private final ReplicaGuard replica;
     private final Reports reports;
@@ -50,7 +51,13 @@ public final class AdminRoutes {
             case "/v1/admin/messages/skip" -> triage(head, Triage.Verb.SKIP);
             case "/v1/admin/pin" -> pin(head);
             case "/v1/admin/pinned" -> pinned(head);
-            case "/v1/admin/roster" -> post(head, Route.withSmallBody((body, done) -> done.accept(announce(body))));
+            case "/v1/admin/roster" ->
+                post(head, new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
+            case "/v1/admin/founding" ->
+                get(
+                        head,
+                        (_, done) -> replica.run(
+                                it -> done.accept(new Reply(200, "application/octet-stream", it.founding()))));
             case "/v1/admin/force-election" -> post(head, Route.withSmallBody((_, done) -> forceElection(done)));
             case "/v1/admin/faults" -> post(head, Route.withSmallBody((body, done) -> done.accept(inject(body))));
             default -> throw Routes.notFound(path);

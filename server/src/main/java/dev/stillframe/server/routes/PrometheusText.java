@@ -1,6 +1,7 @@
 package dev.stillframe.server.routes;
 
 import dev.stillframe.core.call.Code;
+import dev.stillframe.core.cluster.Version;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.lane.Histogram;
@@ -12,6 +13,8 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot.InfoDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.PrometheusNaming;
@@ -46,6 +49,23 @@ final class PrometheusText {
                 "stillframe_leader",
                 "1 if the node leads its group",
                 status.role().equals("leader") ? 1 : 0);
+        gauge(
+                "stillframe_reader",
+                "1 if the node is a reader",
+                reading.footing().reader() ? 1 : 0);
+        gauge("stillframe_epoch", "counts the changes of nodes and version that it knows of", (double)
+                reading.footing().topology().epoch());
+        gauge(
+                "stillframe_cluster_version",
+                "the version that the cluster has recorded",
+                reading.footing().topology().version());
+        metrics.metricSnapshot(InfoSnapshot.builder()
+                .name("stillframe_build")
+                .help("the release that the node runs")
+                .dataPoint(InfoDataPointSnapshot.builder()
+                        .labels(Labels.of("version", Version.release()))
+                        .build())
+                .build());
         gauge("stillframe_term", "the Raft term", (double) status.term());
         gauge("stillframe_height", "the newest certified height", (double) status.height());
         gauge("stillframe_lag_seconds", "how far that height is behind the cluster clock", status.lagMs() / 1e3);

@@ -2,6 +2,7 @@ package dev.stillframe.server.routes;
 
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.replica.Footing;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.server.lane.CallStats;
@@ -12,7 +13,12 @@ import java.util.TreeMap;
 
 /** A node's numbers at one moment. It shares nothing with the replica, so any thread may read it. */
 record Reading(
-        String id, Status status, Map<Counter, Long> counters, Map<Code, Long> failures, CallStats.Totals calls) {
+        String id,
+        Status status,
+        Footing footing,
+        Map<Counter, Long> counters,
+        Map<Code, Long> failures,
+        CallStats.Totals calls) {
     static Reading of(String id, Replica replica, Map<String, Long> hostGauges, CallStats.Totals calls) {
         var counters = new EnumMap<Counter, Long>(Counter.class);
         for (Counter counter : Counter.values()) {
@@ -40,6 +46,6 @@ record Reading(
                 new TreeMap<>(live.applications()),
                 gauges,
                 List.copyOf(live.warnings()));
-        return new Reading(id, copy, counters, failures, calls);
+        return new Reading(id, copy, replica.footing(), counters, failures, calls);
     }
 }

@@ -20,7 +20,7 @@ public final class Reports {
     /** Answers that take longer are in the next survey. */
     private static final int SURVEY_WAIT_MS = 200;
 
-    private final ClusterConfig config;
+    private final Supplier<ClusterConfig> config;
     private final String id;
     private final Path data;
     private final ReplicaGuard replica;
@@ -30,7 +30,7 @@ public final class Reports {
     private final ScheduledExecutorService loop;
 
     public Reports(
-            ClusterConfig config,
+            Supplier<ClusterConfig> config,
             String id,
             Path data,
             ReplicaGuard replica,
@@ -59,7 +59,7 @@ public final class Reports {
     void openApi(ClientKey caller, Consumer<Reply> done) {
         replica.run(it -> {
             Catalog catalog = it.catalog();
-            aside.reply(() -> OpenApi.render(catalog, caller, config.tls()), done);
+            aside.reply(() -> OpenApi.render(catalog, caller, config.get().tls()), done);
         });
     }
 
@@ -76,7 +76,7 @@ public final class Reports {
         replica.run(it -> {
             Catalog catalog = it.catalog();
             Map<Integer, Vitals> answers = it.survey().answers();
-            aside.reply(() -> SurveyJson.render(config, id, catalog, answers), done);
+            aside.reply(() -> SurveyJson.render(config.get(), id, catalog, answers), done);
         });
     }
 

@@ -29,10 +29,14 @@ final class SurveyJson {
             }
             out.writeEndObject();
             out.writeArrayFieldStart("groups");
-            for (int group = 0; group < config.topology().groups(); group++) {
+            for (int group : config.topology().groupNumbers()) {
                 writeGroup(group, config, catalog, answers, out);
             }
             out.writeEndArray();
+            List<Member> apart = config.readers().stream()
+                    .filter(member -> !config.topology().isVoter(member.node()))
+                    .toList();
+            writeNodes("readers", apart, config, answers, out);
         }));
     }
 
@@ -43,10 +47,18 @@ final class SurveyJson {
         out.writeStringField("name", Topology.groupName(group));
         Stream<Shard> shards = catalog.shards().stream().filter(shard -> shard.group() == group);
         writeStrings("shards", shards.map(Shard::name).toList(), out);
-        out.writeArrayFieldStart("nodes");
-        for (Member member : config.membersOf(group)) {
+        writeNodes("nodes", config.membersOf(group), config, answers, out);
+        out.writeEndObject();
+    }
+
+    private static void writeNodes(
+            String name, List<Member> members, ClusterConfig config, Map<Integer, Vitals> answers, JsonGenerator out)
+            throws IOException {
+        out.writeArrayFieldStart(name);
+        for (Member member : members) {
             out.writeStartObject();
             out.writeStringField("id", member.id());
+            out.writeBooleanField("reader", config.topology().isReader(member.node()));
             Vitals vitals = answers.get(member.node());
             if (vitals != null) {
                 writeVitals(vitals, out);
@@ -54,7 +66,6 @@ final class SurveyJson {
             out.writeEndObject();
         }
         out.writeEndArray();
-        out.writeEndObject();
     }
 
     private static void writeVitals(Vitals vitals, JsonGenerator out) throws IOException {

@@ -134,7 +134,7 @@ class ArrivalsTest {
         }
 
         private static Handshake.Identity identity(int self) {
-            return new Handshake.Identity(TOPOLOGY, self, new byte[32], new SecureRandom());
+            return new Handshake.Identity(() -> TOPOLOGY, self, new byte[32], new SecureRandom());
         }
 
         private static ByteBuf output(EmbeddedChannel channel) {

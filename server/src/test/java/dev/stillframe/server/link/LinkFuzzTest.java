@@ -152,7 +152,7 @@ class LinkFuzzTest {
         }
 
         static Handshake.Identity identity(int self, byte[] secret) {
-            return new Handshake.Identity(TOPOLOGY, self, secret, new SecureRandom());
+            return new Handshake.Identity(() -> TOPOLOGY, self, secret, new SecureRandom());
         }
 
         static End dialler(byte[] secret) {

@@ -163,7 +163,7 @@ class LinksTest {
 
     @Test
     void delayedBatchesKeepTheirOrderAndDroppedOnesNeverCome() {
-        var faulty = new FaultyInbox(config, transport.loop(), b);
+        var faulty = new FaultyInbox(new Membership(config, _ -> true), 0, transport.loop(), b);
 
         faulty.inject(Faults.dropping(List.of("g0-r0")));
         faulty.receive(0, new byte[] {1}, 1);
@@ -194,7 +194,7 @@ class LinksTest {
 
     private Links linksOf(ClusterConfig cluster, int self, Executor resolver, Inbox inbox) {
         return new Links(
-                new Membership(cluster, _ -> {}),
+                new Membership(cluster, _ -> true),
                 self,
                 new byte[32],
                 256 << 20,

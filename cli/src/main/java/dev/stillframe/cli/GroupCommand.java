@@ -1,0 +1,52 @@
+package dev.stillframe.cli;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "group",
+        description = "Adds and removes groups, while the cluster runs.",
+        subcommands = {GroupCommand.Add.class, GroupCommand.Remove.class})
+final class GroupCommand {
+    @Command(
+            name = "add",
+            description = "Adds a group with no shards, and returns when its nodes are ready.",
+            footer = {GrowthOptions.AGAIN, NewcomerOptions.NEEDS})
+    static final class Add implements Runnable {
+        @Option(names = "--count", paramLabel = "N", description = "How many groups. Default: 1.")
+        int count = 1;
+
+        @Mixin
+        NewcomerOptions newcomers = new NewcomerOptions();
+
+        @Mixin
+        GrowthOptions options = new GrowthOptions();
+
+        @Override
+        public void run() {
+            options.apply(growth -> "Added " + GrowthOptions.names(growth.addGroups(count, newcomers.where())) + ".");
+        }
+    }
+
+    @Command(
+            name = "remove",
+            description = "Removes a group that holds no shards. Its nodes exit.",
+            footer = GrowthOptions.AGAIN)
+    static final class Remove implements Runnable {
+        @Parameters(paramLabel = "GROUP", description = "Such as g3.")
+        String group = "";
+
+        @Mixin
+        GrowthOptions options = new GrowthOptions();
+
+        @Override
+        public void run() {
+            options.apply(growth -> {
+                growth.removeGroup(group);
+                return "Removed " + group + ".";
+            });
+        }
+    }
+}

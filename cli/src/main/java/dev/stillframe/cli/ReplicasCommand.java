@@ -1,0 +1,28 @@
+package dev.stillframe.cli;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "replicas",
+        description = "Changes the size of every group, while the cluster runs.",
+        footer = {GrowthOptions.AGAIN + " To undo it, give the old size.", NewcomerOptions.NEEDS})
+final class ReplicasCommand implements Runnable {
+    @Parameters(paramLabel = "N", description = "Replicas in each group, such as 3, 5 or 7.")
+    int replicas;
+
+    @Mixin
+    NewcomerOptions newcomers = new NewcomerOptions();
+
+    @Mixin
+    GrowthOptions options = new GrowthOptions();
+
+    @Override
+    public void run() {
+        options.apply(growth -> {
+            growth.resize(replicas, newcomers.where());
+            return "Every group has " + replicas + (replicas == 1 ? " replica." : " replicas.");
+        });
+    }
+}

@@ -1,0 +1,58 @@
+package dev.stillframe.cluster;
+
+import dev.stillframe.core.cluster.Topology;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The first start of groups whose nodes were given empty disks in place of the data that {@code init} wrote. A node
+ * cannot tell that from the loss of every disk, so it takes an operator's word.
+ */
+public final class Bootstrap {
+    private Bootstrap() {}
+
+    /** Returns the groups that it started, once each has a leader. A group with any data is left alone. */
+    public static List<Integer> run(ClusterFolder cluster, Watch watch) {
+        ClusterConfig config = cluster.config();
+        try (var admin = new AdminClient(cluster)) {
+            List<NodeStatus> nodes = admin.status();
+            var empty = new ArrayList<Integer>();
+            for (int group : config.topology().groupNumbers()) {
+                if (needsStart(group, nodes, config.topology())) {
+                    empty.add(group);
+                }
+            }
+            for (int group : empty) {
+                admin.forceElection(
+                        config.topology().node(group, config.topology().preferredLeader(group)));
+            }
+            watch.await(
+                    "a leader",
+                    () -> empty.stream()
+                            .filter(group -> admin.leader(group).isEmpty())
+                            .map(Topology::groupName)
+                            .toList());
+            return empty;
+        }
+    }
+
+    private static boolean needsStart(int group, List<NodeStatus> nodes, Topology topology) {
+        List<NodeStatus> replicas = nodes.stream()
+                .filter(node -> topology.groupOf(node.member().node()) == group)
+                .toList();
+        if (replicas.stream().anyMatch(node -> !node.isDown() && !node.isEmpty())) {
+            return false;
+        }
+        for (NodeStatus replica : replicas) {
+            if (replica.isDown()) {
+                throw new ClusterException(replica.member().id() + " does not answer, and its disk may hold its"
+                        + " group's data. Start every node first");
+            }
+        }
+        if (nodes.stream().anyMatch(node -> !node.shardsOf(group).isEmpty())) {
+            throw new ClusterException("applications are deployed on " + Topology.groupName(group) + ", so it has"
+                    + " run before and has lost its disks. Mount them, or use `stillframe restore`");
+        }
+        return true;
+    }
+}

@@ -1,0 +1,204 @@
+package dev.stillframe.cluster;
+
+import dev.stillframe.core.cluster.NextEpoch;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.cluster.Version;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Changes a running cluster's readers, groups, replicas and version. Each method returns when its change is in effect.
+ * Called again after a failure, it finishes that change and makes no second one.
+ */
+public final class Growth implements AutoCloseable {
+    private static final String RESIZE = "replicas ";
+    private static final int MOST_READERS_AT_ONCE = 100;
+
+    /** A proof that was begun before a node heard of a new size may name a block that is this much later. */
+    private static final long PROOF_SLACK_MICROS = 60_000_000;
+
+    private final Epochs epochs;
+    private final Watch watch;
+
+    public Growth(Path cluster, Watch watch) {
+        this.epochs = new Epochs(cluster, watch);
+        this.watch = watch;
+    }
+
+    public ClusterConfig config() {
+        return epochs.config();
+    }
+
+    /** Returns the new nodes, which have no vote. */
+    public List<Member> addReaders(int count, Newcomers where) {
+        ClusterPlan.within("the number of new readers", count, 1, MOST_READERS_AT_ONCE);
+        return change("reader add", where, () -> NextEpoch.addReadersApart(topology(), count));
+    }
+
+    public void makeReader(String id) {
+        change("reader add " + id, Newcomers.BESIDE_THE_REST, () -> {
+            int node = config().member(id).node();
+            require(!topology().isReader(node), id + " is a reader already");
+            return NextEpoch.setReader(topology(), node, true);
+        });
+    }
+
+    /** The reader that a removal without a name means: the one that it began with, or else the newest. */
+    public String lastReader() {
+        String unfinished = config().changes().unfinished();
+        if (unfinished.startsWith("reader remove ")) {
+            return unfinished.substring(unfinished.lastIndexOf(' ') + 1);
+        }
+        require(!config().readers().isEmpty(), "this cluster has no readers");
+        List<Member> apart = config().readers().stream()
+                .filter(reader -> !topology().isVoter(reader.node()))
+                .toList();
+        return (apart.isEmpty() ? config().readers() : apart).getLast().id();
+    }
+
+    /** A replica only loses the role. */
+    public void removeReader(String id) {
+        change("reader remove " + id, Newcomers.BESIDE_THE_REST, () -> {
+            int node = config().member(id).node();
+            require(topology().isReader(node), id + " is no reader");
+            return NextEpoch.setReader(topology(), node, false);
+        });
+    }
+
+    /** Returns the new nodes. Their groups hold no shard yet. */
+    public List<Member> addGroups(int count, Newcomers where) {
+        return change("group add", where, () -> {
+            ClusterPlan.within(
+                    "the number of new groups",
+                    count,
+                    1,
+                    Topology.MOST_GROUPS - topology().groups());
+            return NextEpoch.addGroups(topology(), count);
+        });
+    }
+
+    /** Refuses unless the group holds no shard. */
+    public void removeGroup(String name) {
+        change("group remove " + name, Newcomers.BESIDE_THE_REST, () -> {
+            int group = config().group(name);
+            require(topology().groupNumbers().size() > 1, name + " is the only group");
+            List<NodeStatus> nodes = epochs.admin().status();
+            require(nodes.stream().anyMatch(NodeStatus::isReady), "no node is ready to say what " + name + " holds");
+            List<String> shards = nodes.stream()
+                    .flatMap(node -> node.shardsOf(group).stream())
+                    .distinct()
+                    .toList();
+            require(shards.isEmpty(), name + " holds " + Watch.some(shards) + ". Move them to other groups first");
+            return NextEpoch.removeGroup(topology(), group);
+        });
+    }
+
+    /** Records the next cluster version. Returns false if the nodes have none to go on to. */
+    public boolean upgrade() {
+        int next = topology().version() + 1;
+        if (!config().changes().unfinished().equals("upgrade")) {
+            List<NodeStatus> nodes = epochs.requireCurrent();
+            List<String> behind = nodes.stream()
+                    .filter(node -> node.newestVersion() < next)
+                    .map(node -> node.member().id())
+                    .toList();
+            if (behind.size() == nodes.size()) {
+                return false;
+            }
+            require(
+                    behind.isEmpty(),
+                    "every node must answer, and run the new release. These do not: " + Watch.some(behind));
+            require(
+                    Version.runsUnder(next),
+                    "this is Stillframe " + Version.release() + ". Use the new release's command");
+        }
+        change("upgrade", Newcomers.BESIDE_THE_REST, () -> NextEpoch.upgrade(topology()));
+        return true;
+    }
+
+    /** Takes every group to this many replicas, from wherever an earlier try has left them. */
+    public void resize(int wanted, Newcomers where) {
+        ClusterPlan.within("replicas", wanted, 1, Topology.MOST_REPLICAS);
+        String command = RESIZE + wanted;
+        epochs.requireCurrent();
+        requireFinished(config().changes().unfinished().startsWith(RESIZE), command);
+        resume(command);
+        while (!NextEpoch.hasSize(topology(), wanted)) {
+            Topology next = NextEpoch.resize(topology(), wanted);
+            Changes notes = config().changes().doing(command);
+            if (next.voting() != topology().voting()) {
+                epochs.awaitAll("the replicas that will vote to be ready", voters(next), NodeStatus::isReady);
+                watch.progress().accept(next.voting() + " replicas of each group vote from now on");
+            }
+            if (next.majority() > topology().majority()) {
+                notes = notes.with(new Changes.FormerSize(topology().voting(), Long.MAX_VALUE));
+            }
+            epochs.awaitSettled(topology().groupNumbers());
+            epochs.begin(next, where, notes);
+            epochs.carryOut();
+        }
+        epochs.awaitSettled(topology().groupNumbers());
+        long clock = epochs.admin().status().stream()
+                .mapToLong(NodeStatus::clockMicros)
+                .max()
+                .orElseThrow();
+        epochs.finish(config().changes().endedBy(clock + PROOF_SLACK_MICROS));
+    }
+
+    private List<Member> voters(Topology next) {
+        return config().members().stream()
+                .filter(member -> next.isVoter(member.node()) && next.replicaOf(member.node()) < next.voting())
+                .toList();
+    }
+
+    private List<Member> change(String command, Newcomers where, Supplier<Topology> step) {
+        epochs.requireCurrent();
+        requireFinished(
+                command.contains(" remove ") && !config().changes().unfinished().startsWith(RESIZE), command);
+        if (!resume(command)) {
+            epochs.begin(step.get(), where, config().changes().doing(command));
+            epochs.carryOut();
+        }
+        List<Member> joined = epochs.moving(true);
+        epochs.finish(config().changes());
+        return joined;
+    }
+
+    /**
+     * Finishes what this command began earlier, and returns whether there was any. Another command may be undoing that,
+     * so it does not wait for nodes that may never start.
+     */
+    private boolean resume(String command) {
+        String unfinished = config().changes().unfinished();
+        if (unfinished.equals(command)) {
+            watch.progress().accept("going on with the `" + command + "` that was begun earlier");
+            epochs.carryOut();
+        } else if (command.startsWith(RESIZE)) {
+            epochs.announce();
+        }
+        return unfinished.equals(command);
+    }
+
+    private void requireFinished(boolean mayUndo, String command) {
+        String unfinished = config().changes().unfinished();
+        require(
+                mayUndo || unfinished.isEmpty() || unfinished.equals(command),
+                "`stillframe " + unfinished + "` has not finished. Run it again first");
+    }
+
+    private Topology topology() {
+        return epochs.topology();
+    }
+
+    private static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new ClusterException(otherwise);
+        }
+    }
+
+    @Override
+    public void close() {
+        epochs.close();
+    }
+}

@@ -1,0 +1,98 @@
+package dev.stillframe.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Writes a planned cluster's folder. Its file comes last, so half a cluster cannot be started. */
+final class NewCluster {
+    /** The work is mostly waiting for syncs, which the file system merges. */
+    private static final int WRITERS = 32;
+
+    private NewCluster() {}
+
+    /** {@code seed} gives the nodes their first state. */
+    static ClusterFolder write(ClusterPlan plan, Path path, Consumer<ClusterFolder> seed) {
+        try {
+            requireEmpty(DataFolder.createDurably(path));
+            List<byte[]> signingKeys =
+                    Stream.generate(Keys::newKey).limit(plan.ports() / 2).toList();
+            List<ClientKey> clientKeys = List.of(
+                    newClientKey("admin", true, path.resolve(ClusterFolder.ADMIN_KEY)),
+                    newClientKey("client", false, path.resolve(ClusterFolder.CLIENT_KEY)));
+            Roster roster = plan.roster(signingKeys);
+            var folder = new ClusterFolder(
+                    path,
+                    new ClusterConfig(
+                            roster.topology(),
+                            plan.tls(),
+                            plan.limits(),
+                            roster.everyMember(),
+                            clientKeys,
+                            plan.names(),
+                            Changes.NONE));
+            writeNodes(folder, signingKeys);
+            seed.accept(folder);
+            DataFolder.sync(path); // Or the file could outlast a loss of power that the keys and folders do not.
+            Files.writeString(
+                    path.resolve(ClusterFile.NAME),
+                    ClusterFileText.of(folder.config()),
+                    StandardOpenOption.CREATE_NEW,
+                    StandardOpenOption.DSYNC);
+            DataFolder.sync(path);
+            return folder;
+        } catch (IOException | GeneralSecurityException | ExecutionException | InterruptedException e) {
+            throw ClusterException.of("cannot make a cluster in " + path, e);
+        }
+    }
+
+    private static void writeNodes(ClusterFolder cluster, List<byte[]> signingKeys)
+            throws IOException, GeneralSecurityException, ExecutionException, InterruptedException {
+        byte[] secret = Keys.newKey();
+        Authority authority = cluster.config().tls() ? new Authority() : null;
+        if (authority != null) {
+            authority.save(cluster.path());
+        }
+        var jobs = new ArrayList<Callable<NodeFolder>>();
+        for (Member member : cluster.config().members()) {
+            jobs.add(() -> {
+                NodeFolder node = cluster.node(member.node());
+                node.create(secret, signingKeys.get(member.node()), authority);
+                node.format();
+                return node;
+            });
+        }
+        try (ExecutorService writers = Executors.newFixedThreadPool(WRITERS)) {
+            for (Future<NodeFolder> job : writers.invokeAll(jobs)) {
+                job.get();
+            }
+        }
+    }
+
+    private static ClientKey newClientKey(String name, boolean admin, Path file) {
+        String key = Keys.newBearerKey();
+        PrivateFile.write(file, key);
+        return new ClientKey(name, ClientKey.hash(key), admin, admin, false, List.of());
+    }
+
+    static void requireEmpty(Path path) throws IOException {
+        try (Stream<Path> files = Files.list(path)) {
+            if (files.findAny().isPresent()) {
+                throw new ClusterException(
+                        path + (ClusterFolder.exists(path) ? " already holds a cluster" : " is not empty")
+                                + ". Choose another folder, or delete this one");
+            }
+        }
+    }
+}

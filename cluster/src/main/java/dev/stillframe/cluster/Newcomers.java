@@ -1,0 +1,100 @@
+package dev.stillframe.cluster;
+
+import dev.stillframe.core.cluster.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the nodes that a command adds will run.
+ *
+ * @param hosts each optionally followed by {@code @site}. With none, the hosts that replicas run on now
+ * @param firstPort each node takes the next two free ports from here, or from after the cluster's last
+ */
+public record Newcomers(List<String> hosts, @Nullable Integer firstPort) {
+    public static final Newcomers BESIDE_THE_REST = new Newcomers(List.of(), null);
+
+    /** The roster of the next topology. Each new node gets the host with the fewest of its siblings, then of all nodes. */
+    Roster seat(ClusterConfig config, Topology next, Map<Integer, byte[]> signingKeys) {
+        List<Address> addresses = addresses(config);
+        var everyMember = new ArrayList<>(config.everyMember());
+        var seated = new ArrayList<>(config.members());
+        int port = firstPort != null
+                ? firstPort
+                : seated.stream()
+                                .flatMap(Newcomers::portsOf)
+                                .max(Comparator.naturalOrder())
+                                .orElseThrow()
+                        + 1;
+        for (int node : signingKeys.keySet().stream().sorted().toList()) {
+            Address address = addresses.stream()
+                    .min(fewest(seated, other -> next.groupOf(other.node()) == next.groupOf(node))
+                            .thenComparing(fewest(seated, _ -> true)))
+                    .orElseThrow();
+            port = freePort(port, address, seated);
+            boolean known = node < everyMember.size();
+            var member = new Member(
+                    node,
+                    next.nodeName(node),
+                    address.host(),
+                    port,
+                    port + 1,
+                    address.site(),
+                    Keys.publicKeyOf(Objects.requireNonNull(signingKeys.get(node))),
+                    known ? everyMember.get(node).publicKeys() : List.of());
+            if (known) {
+                everyMember.set(node, member);
+            } else {
+                everyMember.add(member);
+            }
+            seated.add(member);
+            port += 2;
+        }
+        return new Roster(next, List.copyOf(everyMember));
+    }
+
+    private List<Address> addresses(ClusterConfig config) {
+        List<Address> given = hosts.stream().map(Address::parse).toList();
+        if (!config.tls() && !given.stream().map(Address::host).allMatch(Member::isLoopback)) {
+            throw new ClusterException("this cluster has no TLS, so all of its nodes must be on loopback."
+                    + " To move it to several hosts, use `stillframe backup` and `stillframe restore --hosts`");
+        }
+        return !given.isEmpty()
+                ? given
+                : config.members().stream()
+                        .filter(member -> config.topology().isVoter(member.node()))
+                        .map(member -> new Address(member.host(), member.site()))
+                        .distinct()
+                        .toList();
+    }
+
+    private static int freePort(int from, Address address, List<Member> seated) {
+        List<Integer> taken = seated.stream()
+                .filter(member -> member.host().equals(address.host()))
+                .flatMap(Newcomers::portsOf)
+                .toList();
+        for (int port = from; ; port++) {
+            ClusterPlan.within("a new node's port", port, 1, ClusterFile.MAX_PORT - 1);
+            if (!taken.contains(port)
+                    && !taken.contains(port + 1)
+                    && (!Member.isLoopback(address.host()) || FreePorts.areFree(port, 2))) {
+                return port;
+            }
+        }
+    }
+
+    private static Stream<Integer> portsOf(Member member) {
+        return Stream.of(member.httpPort(), member.linkPort());
+    }
+
+    private static Comparator<Address> fewest(List<Member> seated, Predicate<Member> counted) {
+        return Comparator.comparingLong(address -> seated.stream()
+                .filter(counted.and(member -> member.host().equals(address.host())))
+                .count());
+    }
+}

@@ -1,0 +1,189 @@
+package dev.stillframe.cluster;
+
+import static dev.stillframe.cluster.ClusterFileText.quoted;
+import static java.util.stream.Collectors.joining;
+
+import dev.stillframe.core.cluster.ReaderChoice;
+import dev.stillframe.core.cluster.Seat;
+import dev.stillframe.core.cluster.Seat.Kind;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.cluster.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A {@link Roster} as TOML, alone or within the cluster file. */
+final class RosterText {
+    private static final int FORMAT = 2;
+    private static final int PUBLIC_KEY_BYTES = 32;
+    private static final Pattern ID = Pattern.compile("g([0-9]{1,3})-r([0-9]{1,2})|reader-([0-9]{1,4})");
+
+    private record Listed(Seat seat, Member member) {}
+
+    private RosterText() {}
+
+    static String head(Topology topology) {
+        return """
+                format = %s
+                # Only commands may change these, and which nodes there are. A node refuses a file that its data contradicts.
+                groups = %s
+                replicas = %s
+                voting = %s # of each group's replicas
+                founding_groups = %s
+                epoch = %s
+                version = %s # the cluster's, which `stillframe upgrade` raises
+                """.formatted(
+                        FORMAT,
+                        topology.groupNumbers().size(),
+                        topology.replicas(),
+                        topology.voting(),
+                        topology.foundingGroups(),
+                        topology.epoch(),
+                        topology.version());
+    }
+
+    static String of(Member member, Seat seat) {
+        return (seat.kind() == Kind.GONE ? "\n[[former_nodes]] # for checking old proofs\n" : "\n[[nodes]]\n")
+                + quoted("id", member.id())
+                + ("number = " + member.node() + "\n")
+                + quoted("host", member.host())
+                + ("http_port = " + member.httpPort() + "\n")
+                + ("link_port = " + member.linkPort() + "\n")
+                + (member.site() == null ? "" : quoted("site", member.site()))
+                + (seat.kind() == Kind.READER && seat.hasGroup() ? "reader = true\n" : "")
+                + quoted("public_key", HexFormat.of().formatHex(member.publicKey()))
+                + (member.generation() == 0
+                        ? ""
+                        : member.retiredKeys().stream()
+                                .map(HexFormat.of()::formatHex)
+                                .collect(joining("\", \"", "retired_keys = [\"", "\"] # never remove any\n")));
+    }
+
+    static Roster read(Fields file, boolean tls) {
+        long format = file.number("format", 1, Integer.MAX_VALUE);
+        if (format > FORMAT) {
+            throw file.wrong("format", "1 or " + FORMAT + " for this version of Stillframe");
+        }
+        Topology shape = ClusterFile.shape(file);
+        Roster roster = format == 1 ? readFirstFormat(file, shape, tls) : readNumbered(file, shape, tls);
+        var owners = new HashMap<String, String>();
+        for (int node : roster.topology().nodeNumbers()) {
+            Member member = roster.everyMember().get(node);
+            claim(owners, member, member.httpPort());
+            claim(owners, member, member.linkPort());
+        }
+        return roster;
+    }
+
+    private static Roster readNumbered(Fields file, Topology shape, boolean tls) {
+        int version = (int) file.number("version", Version.FIRST, Integer.MAX_VALUE);
+        if (!Version.runsUnder(version)) {
+            throw new ClusterException("the cluster has recorded version " + version + ", and Stillframe "
+                    + Version.release() + " runs only under " + Version.oldest() + " to " + Version.newest());
+        }
+        var listed = new TreeMap<Integer, Listed>();
+        int count = file.tables("nodes").size() + file.tables("former_nodes").size();
+        file.tables("nodes").forEach(table -> list(listed, table, count, false, tls));
+        file.tables("former_nodes").forEach(table -> list(listed, table, count, true, tls));
+        List<Seat> seats = listed.values().stream().map(Listed::seat).toList();
+        long voters = seats.stream()
+                .filter(seat -> seat.hasGroup() && seat.kind() != Kind.GONE)
+                .count();
+        requireCount(shape, voters);
+        try {
+            var topology = new Topology(
+                    file.number("epoch", 0, Long.MAX_VALUE),
+                    version,
+                    (int) file.number("founding_groups", 1, Topology.MOST_GROUPS),
+                    shape.replicas(),
+                    (int) file.number("voting", 1, shape.replicas()),
+                    seats);
+            return new Roster(
+                    topology, listed.values().stream().map(Listed::member).toList());
+        } catch (IllegalArgumentException e) {
+            throw new ClusterException(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private static void list(Map<Integer, Listed> listed, Fields table, int count, boolean former, boolean tls) {
+        Matcher id = ID.matcher(table.text("id"));
+        if (!id.matches()) {
+            throw table.wrong("id", "a name such as g0-r0 or reader-0");
+        }
+        Seat seat = id.group(3) != null
+                ? Seat.apart(Integer.parseInt(id.group(3)))
+                : Seat.replica(Integer.parseInt(id.group(1)), Integer.parseInt(id.group(2)));
+        seat = former ? seat.as(Kind.GONE) : table.flag("reader") ? seat.as(Kind.READER) : seat;
+        int node = (int) table.number("number", 0, count - 1);
+        if (listed.put(node, new Listed(seat, member(node, table, tls))) != null) {
+            throw table.wrong("number", "a number that no other node has");
+        }
+    }
+
+    /** Release 0.1.0 numbered nodes by their names. It had no readers, so such a cluster gets the usual ones. */
+    private static Roster readFirstFormat(Fields file, Topology shape, boolean tls) {
+        List<Fields> tables = file.tables("nodes");
+        requireCount(shape, tables.size());
+        var unlisted = new HashMap<String, Integer>();
+        shape.nodeNumbers().forEach(node -> unlisted.put(shape.nodeName(node), node));
+        var byNode = new TreeMap<Integer, Member>();
+        for (Fields table : tables) {
+            Integer node = unlisted.remove(table.text("id"));
+            if (node == null) {
+                throw table.wrong("id", "one of g0-r0 to " + shape.nodeName(shape.nodes() - 1) + ", each once");
+            }
+            byNode.put(node, member(node, table, tls));
+        }
+        var members = new ArrayList<>(byNode.values());
+        int hosts = (int) members.stream().map(Member::host).distinct().count();
+        var first = new Topology(0, Version.FIRST, shape.groups(), shape.replicas(), shape.voting(), shape.seats());
+        return new Roster(
+                ReaderChoice.addFollowers(
+                        first,
+                        ReaderChoice.usualCount(first, hosts),
+                        node -> members.get(node).host()),
+                List.copyOf(members));
+    }
+
+    private static void requireCount(Topology shape, long voters) {
+        if (voters != shape.nodes()) {
+            throw new ClusterException("groups = " + shape.groups() + " and replicas = " + shape.replicas() + " need "
+                    + shape.nodes() + " [[nodes]], but there are " + voters);
+        }
+    }
+
+    static Member member(int node, Fields table, boolean tls) {
+        String host = table.text("host");
+        if (!Member.isHost(host)) {
+            throw table.wrong("host", "a host name or an IP address");
+        }
+        if (!tls && !Member.isLoopback(host)) {
+            throw table.wrong(
+                    "host", "loopback while tls = false (`stillframe init --hosts` makes a cluster with TLS)");
+        }
+        var member = new Member(
+                node,
+                table.text("id"),
+                host,
+                (int) table.number("http_port", 1, ClusterFile.MAX_PORT),
+                (int) table.number("link_port", 1, ClusterFile.MAX_PORT),
+                table.has("site") ? ClusterFile.name(table, "site") : null,
+                table.hex("public_key", PUBLIC_KEY_BYTES),
+                table.hexes("retired_keys", PUBLIC_KEY_BYTES));
+        table.done();
+        return member;
+    }
+
+    private static void claim(Map<String, String> owners, Member member, int port) {
+        String owner = owners.put(member.host() + ":" + port, member.id());
+        if (owner != null) {
+            throw new ClusterException(
+                    "port " + port + " of " + member.host() + " is used twice, by " + owner + " and " + member.id());
+        }
+    }
+}

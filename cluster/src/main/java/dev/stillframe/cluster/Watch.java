@@ -1,0 +1,43 @@
+package dev.stillframe.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * How a long command waits, and tells the operator about it.
+ *
+ * @param patience for each thing that it waits for
+ */
+public record Watch(Duration patience, Consumer<String> progress) {
+    private static final long POLL_NANOS = 200_000_000;
+    private static final long REPORT_NANOS = 5_000_000_000L;
+    private static final int MOST_NAMED = 8;
+
+    /** Returns once {@code missing} names no node or group. */
+    void await(String what, Supplier<List<String>> missing) {
+        long startNanos = System.nanoTime();
+        long reportedNanos = startNanos;
+        for (List<String> left = missing.get(); !left.isEmpty(); left = missing.get()) {
+            long nowNanos = System.nanoTime();
+            if (nowNanos - startNanos > patience.toNanos()
+                    || Thread.currentThread().isInterrupted()) {
+                throw new ClusterException("gave up waiting for " + what + ": " + some(left)
+                        + ". `stillframe status` says what is wrong. Then run this command again");
+            }
+            if (nowNanos - reportedNanos >= REPORT_NANOS) {
+                reportedNanos = nowNanos;
+                progress.accept("waiting for " + what + ": " + some(left));
+            }
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+    }
+
+    static String some(List<String> names) {
+        return names.size() <= MOST_NAMED
+                ? String.join(", ", names)
+                : String.join(", ", names.subList(0, MOST_NAMED)) + " and " + (names.size() - MOST_NAMED) + " more";
+    }
+}

@@ -1,0 +1,57 @@
+package dev.stillframe.server;
+
+import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.Identity;
+import dev.stillframe.cluster.Member;
+import dev.stillframe.cluster.NodeFolder;
+import dev.stillframe.core.replica.Replica;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Marks data that does not say whose it is: an empty folder, or one of release 0.1.0. That release stored no number of
+ * groups, so the cluster file is judged by where the rows lie.
+ */
+final class Adoption {
+    private Adoption() {}
+
+    /** Call it before the replica's first turn. {@code runEvents} lets its workers report. */
+    static void adopt(NodeFolder folder, Replica replica, Runnable runEvents) throws IOException {
+        if (folder.config().topology().isVoter(folder.member().node())
+                && !replica.footing().empty()) {
+            requireEveryNeighbourListed(folder);
+            while (!replica.replay()) {
+                runEvents.run();
+            }
+            List<String> strays = replica.strayShards();
+            if (!strays.isEmpty()) {
+                throw refusal("it holds rows of " + strays.getFirst() + ", which the file places in another group");
+            }
+        }
+        Identity.write(folder);
+    }
+
+    /** A group that was struck from the file leaves no trace in the others, but its folders may still be here. */
+    private static void requireEveryNeighbourListed(NodeFolder folder) throws IOException {
+        List<String> listed =
+                folder.config().everyMember().stream().map(Member::id).toList();
+        try (Stream<Path> beside = Files.list(folder.path().resolveSibling(""))) {
+            for (Path other : beside.sorted().toList()) {
+                String name = other.getFileName().toString();
+                if (name.matches("g[0-9]+-r[0-9]+")
+                        && !listed.contains(name)
+                        && Files.isDirectory(other.resolve("data"))) {
+                    throw refusal("the file does not list " + name + ", whose data lies beside it");
+                }
+            }
+        }
+    }
+
+    private static ClusterException refusal(String why) {
+        return new ClusterException("this data was written for other groups or replicas than cluster.toml has: " + why
+                + ". Put the file back as it was, and use `stillframe group add` or `stillframe replicas`");
+    }
+}

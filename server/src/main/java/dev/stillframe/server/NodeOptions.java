@@ -1,0 +1,9 @@
+package dev.stillframe.server;
+
+/**
+ * What a node's command line says.
+ *
+ * @param storeBytes 0 for what suits the machine
+ * @param linkDelayMicros what every arriving batch is held back by
+ */
+public record NodeOptions(boolean allowFaults, long storeBytes, long linkDelayMicros) {}

@@ -1,0 +1,30 @@
+package dev.stillframe.server;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.NodeFolder;
+import dev.stillframe.cluster.StoreSize;
+import dev.stillframe.core.cluster.Memory;
+import dev.stillframe.core.cluster.Settings;
+import java.lang.management.ManagementFactory;
+
+/** Works out a node's settings from its folder, its command line and its machine. */
+final class NodeSettings {
+    private NodeSettings() {}
+
+    static Settings of(NodeFolder folder, ClusterConfig config, NodeOptions options) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        // In a container, this is the container's limit.
+        long machineBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+        return new Settings(
+                config.topology(),
+                folder.member().node(),
+                config.limits().within(heapBytes),
+                folder.clusterSecret(),
+                folder.signingKey(),
+                Memory.sharedPartOf(heapBytes),
+                options.storeBytes() > 0
+                        ? options.storeBytes()
+                        : StoreSize.usualBytes(config, folder.member(), heapBytes, machineBytes));
+    }
+}
