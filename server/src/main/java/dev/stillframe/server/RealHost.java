@@ -25,6 +25,7 @@ final class RealHost implements Host {
     private final Worker logWorker;
     private final Worker bulkWorker;
     private final Worker proofWorker;
+    private final Worker fillWorker;
     private final ServiceRunner serviceWorker;
 
     RealHost(Links links, FaultyInbox faults, Disk disk, Executor loop, Stalls stalls) {
@@ -33,6 +34,7 @@ final class RealHost implements Host {
         this.disk = disk;
         this.logWorker = new ThreadWorker("log", loop);
         this.bulkWorker = new ThreadWorker("bulk", loop);
+        this.fillWorker = new ThreadWorker("fill", loop);
         this.proofWorker = new ThreadWorker("proof", loop);
         this.serviceWorker = new ServiceRunner(loop, stalls);
     }
@@ -89,6 +91,11 @@ final class RealHost implements Host {
     @Override
     public Worker bulkWorker() {
         return bulkWorker;
+    }
+
+    @Override
+    public Worker fillWorker() {
+        return fillWorker;
     }
 
     @Override

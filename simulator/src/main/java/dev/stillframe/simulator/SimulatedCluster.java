@@ -44,6 +44,9 @@ public final class SimulatedCluster {
     private static final long DEFAULT_HEAP_BYTES = 256 << 20;
     private static final long PATIENCE_MICROS = 30_000_000;
     private static final long POLL_MICROS = 20_000;
+    /** Small stores lie on the heap, and those of a seed's tiny heaps fill up. */
+    private static final int HEAP_TO_STORE = 64;
+
     private static final int KEY_BYTES = 32;
 
     private final Topology topology;
@@ -63,7 +66,8 @@ public final class SimulatedCluster {
         network = new Network(this, random.split());
         byte[] tokenSecret = newKey(random);
         for (int node = 0; node < topology.nodes(); node++) {
-            Settings settings = new Settings(topology, node, limits, tokenSecret, newKey(random), heapBytes);
+            Settings settings = new Settings(
+                    topology, node, limits, tokenSecret, newKey(random), heapBytes, heapBytes / HEAP_TO_STORE);
             Machine machine = new Machine(this, settings, random.split());
             machines.add(machine);
             try {

@@ -36,6 +36,11 @@ public interface Host {
         return bulkWorker();
     }
 
+    /** For cutting and checking pieces of tables, which a new reader must not wait behind a checkpoint for. */
+    default Worker fillWorker() {
+        return bulkWorker();
+    }
+
     default ServiceLog serviceLog() {
         return ServiceLog.STANDARD;
     }

@@ -2,6 +2,9 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.backup.Pins;
 import dev.stillframe.core.chain.Chains;
+import dev.stillframe.core.feed.FeedServer;
+import dev.stillframe.core.feed.Feeds;
+import dev.stillframe.core.feed.TableServer;
 import dev.stillframe.core.fetch.ClusterSource;
 import dev.stillframe.core.fetch.RowServer;
 import dev.stillframe.core.frame.Frames;
@@ -23,6 +26,9 @@ final class Protocols {
     final Replication replication;
     final Tokens tokens;
     final Store store;
+    final Feeds feeds;
+    final FeedServer feedServer;
+    final TableServer tableServer;
     final ClusterSource source;
     final Chains chains;
     final RowServer rowServer;
@@ -51,6 +57,9 @@ final class Protocols {
                 node.host().serviceLog());
         this.submissions = new Submissions(node, replication.leaders, replication.horizon, source::steadyReplica);
         this.frames = replication.frames;
+        this.feeds = new Feeds(node, store, frames);
+        this.feedServer = new FeedServer(node, ledger, replication.horizon, replication::isServing);
+        this.tableServer = new TableServer(node, ledger, replication::isServing);
         this.updates = new Updates(node, ledger, replication.catalogs, frames, tokens, submissions);
         this.pins = new Pins(node, ledger, frames, replication::isServing);
         this.proofs = new Proofs(node, ledger, tokens, replication::isServing);

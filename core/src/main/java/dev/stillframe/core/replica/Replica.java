@@ -70,6 +70,7 @@ public final class Replica {
         node.timers().refresh();
         node.router().linkDown(peer);
         protocols.source.linkDown(peer);
+        protocols.feeds.linkDown(peer);
         protocols.submissions.linkDown(peer);
         protocols.reads.linkDown(peer);
         if (node.topology().groupOf(peer) == node.group()) {
@@ -182,6 +183,8 @@ public final class Replica {
         }
         replication.absorb(protocols.chains, protocols.tokens);
 
+        protocols.feedServer.turn();
+        protocols.feeds.turn();
         protocols.rowServer.turn();
         lanes.forEach(Lane::forward);
         protocols.reads.turn();
@@ -230,7 +233,7 @@ public final class Replica {
     /** Whether it can serve calls by itself. */
     public boolean isReady() {
         node.timers().glance();
-        return Statuses.isReady(replication);
+        return Statuses.isReady(replication) && protocols.feeds.isWarm();
     }
 
     public Status status() {

@@ -47,12 +47,13 @@ final class Statuses {
                 ledger.certified().stamp(),
                 HexFormat.of().formatHex(ledger.certified().digest()),
                 Math.max(0, node.clock().now() - ledger.certified().stamp()) / 1000,
-                isReady(replication),
+                isReady(replication) && protocols.feeds.isWarm(),
                 services,
                 calls,
                 applications,
                 gauges(node, protocols),
-                warnings(node, replication));
+                Stream.concat(warnings(node, replication).stream(), protocols.feeds.warnings().stream())
+                        .toList());
     }
 
     static Vitals vitals(Node node, Status status) {
@@ -99,6 +100,8 @@ final class Statuses {
         gauges.put("chains", (long) protocols.chains.count());
         gauges.put("row_cache_bytes", protocols.source.cacheBytes());
         gauges.put("result_cache_bytes", protocols.chains.resultBytes());
+        protocols.feeds.gauges(gauges::put);
+        gauges.put("feed_subscribers", (long) protocols.feedServer.subscribers());
         gauges.put("state_bytes", ledger.tip().state().bytes());
         gauges.put("snapshots", ledger.tip().height() - ledger.oldest().height() + 1);
         gauges.put("snapshot_bytes", ledger.retainedBytes());

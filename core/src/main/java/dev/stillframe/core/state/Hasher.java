@@ -113,7 +113,7 @@ final class Hasher {
         return bytes;
     }
 
-    private byte[] hashValue(byte[] bytes, int offset, int length) {
+    byte[] hashValue(byte[] bytes, int offset, int length) {
         sha256.update(VALUE);
         sha256.update(bytes, offset, length);
         return finish();

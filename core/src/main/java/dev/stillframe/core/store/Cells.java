@@ -21,9 +21,12 @@ final class Cells {
 
     static final long MOST_BYTES = 63L << 30;
 
+    static final int LARGEST_BYTES = 64 << 10;
+    static final int USUAL_SLACK_BYTES = 8;
+
     private static final int UNIT_SHIFT = 4;
     private static final int LEAST_SLAB_BYTES = 4 << 10;
-    private static final int MOST_SLAB_BYTES = 256 << 10;
+    private static final int MOST_SLAB_BYTES = 4 * LARGEST_BYTES;
     private static final int LINE_BYTES = 64;
     private static final int TOUCHED_LINES = 4;
 

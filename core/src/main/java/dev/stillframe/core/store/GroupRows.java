@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * exact for each frame of its window.
  */
 public final class GroupRows {
-    private static final int MOST_TABLES = 4096;
+    public static final int MOST_TABLES = 4096;
+
     private static final byte[] NO_VALUE = {};
 
     /** What one block changed. */

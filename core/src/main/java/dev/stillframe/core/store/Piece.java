@@ -1,9 +1,12 @@
 package dev.stillframe.core.store;
 
+import dev.stillframe.core.state.Entry;
+import dev.stillframe.core.state.RangeProof;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** All of a table's rows between two keys, packed as the store will hold them. Any thread may make one. */
-public final class Piece {
+public final class Piece implements RangeProof.Sink {
     final long table;
     final byte[] from;
     final Packer leaves = new Packer();
@@ -19,9 +22,22 @@ public final class Piece {
         rows.start(from);
     }
 
-    /** Adds the next row. */
-    public void add(byte[] key, int keyLength, byte[] value, int offset, int length) {
+    /** About what these first rows of a table would take in a store. */
+    public static long bytesOf(long table, List<Entry> rows) {
+        Piece piece = new Piece(table, Table.prefixOf(table), Cells.LARGEST_BYTES - Store.KEYS_BYTES);
+        rows.forEach(row -> piece.row(row.key(), row.key().length, row.value(), 0, row.value().length));
+        Packer leaves = piece.finish(null).leaves;
+        return leaves.sizeBytes() + (long) leaves.count() * Cells.USUAL_SLACK_BYTES;
+    }
+
+    @Override
+    public void row(byte[] key, int keyLength, byte[] value, int offset, int length) {
         rows.add(key, 0, keyLength, Store.markOf(length, mostValueBytes), value, offset);
+    }
+
+    @Override
+    public void withheld(byte[] key, int keyLength) {
+        rows.add(key, 0, keyLength, Leaf.TOO_LARGE, key, 0);
     }
 
     /** Ends the piece before a key, or with null at the table's end. */
@@ -38,9 +54,5 @@ public final class Piece {
 
     public int rowCount() {
         return rows.count();
-    }
-
-    public int sizeBytes() {
-        return leaves.sizeBytes();
     }
 }

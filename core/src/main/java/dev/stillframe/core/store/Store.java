@@ -23,7 +23,7 @@ public final class Store {
     private static final int EVICTED_AT_ONCE = 32;
 
     /** Room in a cell for a fence, a key and their headers. */
-    private static final int KEYS_BYTES = 2 * StateKeys.MAX_BYTES + 64;
+    static final int KEYS_BYTES = 2 * StateKeys.MAX_BYTES + 64;
 
     /** What the heap holds for each leaf, with its share of its branch, and for each old version. */
     private static final int HEAP_BYTES_PER_LEAF = 10;
@@ -82,6 +82,11 @@ public final class Store {
     /** Starts a piece of a table at a key. It may be handed to another thread to be made. */
     public Piece piece(long table, byte[] from) {
         return new Piece(table, from, mostValueBytes);
+    }
+
+    /** A longer value is not held. */
+    public int mostValueBytes() {
+        return mostValueBytes;
     }
 
     public long capacityBytes() {

@@ -10,6 +10,12 @@ public final class Table {
     /** The id of keys that no store holds. */
     public static final long NONE = 0;
 
+    /** The id of the table whose one row says which code a group runs. */
+    public static final long DEPLOYMENT = 1;
+
+    /** What a table with no rows takes. */
+    public static final long EMPTY_BYTES = Leaf.HEADER_BYTES;
+
     private final long id;
     private final byte[] prefix;
     private final byte[] end;
@@ -33,17 +39,19 @@ public final class Table {
         this.hand = prefix;
     }
 
-    /** A service's table is known by its prefix, which is negative, and one of the platform's by its space plus one. */
+    /** A service's table is known by its prefix, which is negative. */
     public static long idOf(byte[] key, int offset, int length) {
         if (length >= Long.BYTES && key[offset] < 0) {
             return new Decoder(key, offset, length).i64();
         }
         boolean deployment = length >= 2 && key[offset] == 0 && key[offset + 1] == StateKeys.Space.DEPLOYMENT.ordinal();
-        return deployment ? key[offset + 1] + 1L : NONE;
+        return deployment ? DEPLOYMENT : NONE;
     }
 
     public static byte[] prefixOf(long id) {
-        return id < 0 ? new Encoder(Long.BYTES).i64(id).toBytes() : new byte[] {0, (byte) (id - 1)};
+        return id < 0
+                ? new Encoder(Long.BYTES).i64(id).toBytes()
+                : StateKeys.Space.DEPLOYMENT.key().toBytes();
     }
 
     public long id() {

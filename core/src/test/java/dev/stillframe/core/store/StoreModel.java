@@ -97,7 +97,7 @@ final class StoreModel {
         Piece piece = store.piece(table.id(), from);
         found.stream()
                 .limit(rows)
-                .forEach(row -> piece.add(row.key(), row.key().length, row.value(), 0, row.value().length));
+                .forEach(row -> piece.row(row.key(), row.key().length, row.value(), 0, row.value().length));
         piece.finish(found.size() > rows ? found.getLast().key() : null);
         return group.fill(piece, 10L * height, blocks.subList(height - 1, blocks.size()));
     }

@@ -7,6 +7,7 @@ import dev.stillframe.core.call.Consistency;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.host.MemoryDisk;
 import dev.stillframe.core.link.Tag;
 import dev.stillframe.core.wire.Decoder;
@@ -70,7 +71,8 @@ class LinkMessageFuzzTest {
                     .with(Limit.MESH_GROUPS, 2)
                     .with(Limit.POOLED_READ_GROUPS, 1);
             // Four groups are laid out in a grid, which has messages of its own.
-            Stage stage = new Stage(JAR, seed % 2 == 0 ? 2 : 4, limits, 16 << 20, seed);
+            Stage stage = new Stage(
+                    JAR, new Topology(seed % 2 == 0 ? 2 : 4, 3).withReaders(List.of(4, 5)), limits, 16 << 20, seed);
             Map<Tag, ArrayDeque<Sent>> recent = recordWhileBusy(stage, random);
             for (Tag tag : recent.keySet()) {
                 List<Sent> samples = List.copyOf(recent.get(tag));

@@ -75,7 +75,11 @@ final class Stage {
     }
 
     Stage(byte[] jar, int groups, Limits limits, long heapBytes, long seed) {
-        cluster = new SimulatedCluster(new Topology(groups, 3), limits, heapBytes, seed);
+        this(jar, new Topology(groups, 3), limits, heapBytes, seed);
+    }
+
+    Stage(byte[] jar, Topology topology, Limits limits, long heapBytes, long seed) {
+        cluster = new SimulatedCluster(topology, limits, heapBytes, seed);
         cluster.machines().forEach(Machine::start);
         cluster.awaitReady();
         cluster.deploy(jar, 1);

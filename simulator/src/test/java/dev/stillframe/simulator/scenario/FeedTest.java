@@ -1,0 +1,190 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.simulator.LinkFault;
+import dev.stillframe.simulator.Machine;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A follower of the first group is a reader, and the rows are the second group's. */
+class FeedTest {
+    private static final int READER = 2;
+
+    /** The follower after the second group's preferred leader. */
+    private static final int SOURCE = 5;
+
+    private static final int WRITER = 4;
+    private static final int ROWS = 3_000;
+    private static final int WINDOW_MS = 2_000;
+
+    private static final byte[] JAR = TestJars.compile("""
+            @Application(name = "shop", services = {Front.class, Rates.class}) class Shop {}
+
+            @Service(name = "front") class Front {
+                @Exposed public static int rate(Read cx, int key) { return cx.call(Rates::rate, key); }
+            }
+
+            @Service(name = "rates") class Rates {
+                static final Table<Integer, Integer> RATES = Table.of("rates", Integer.class, Integer.class);
+                static final Table<Integer, String> NOTES = Table.of("notes", Integer.class, String.class);
+
+                @Exposed public static void fill(Update cx, int rows) {
+                    for (int key = 0; key < rows; key++) { cx.put(RATES, key, 1); }
+                }
+
+                @Exposed public static void note(Update cx, int thousand) {
+                    for (int key = 0; key < 1000; key++) { cx.put(NOTES, 1000 * thousand + key, "x".repeat(500)); }
+                }
+
+                @Exposed public static void raise(Update cx, int key) { cx.put(RATES, key, cx.get(RATES, key).orElse(0) + 1); }
+
+                @Exposed public static int length(Read cx, int key) { return cx.get(NOTES, key).orElse("").length(); }
+
+                public static int rate(Read cx, int key) { return cx.get(RATES, key).orElse(0); }
+            }
+            """);
+
+    private final Stage stage = new Stage(
+            JAR,
+            new Topology(2, 3).withReaders(List.of(READER)),
+            Limits.DEFAULTS.with(Limit.SNAPSHOT_WINDOW_MS, WINDOW_MS),
+            256 << 20,
+            1);
+    private final Machine reader = stage.cluster.machine(READER);
+
+    @Test
+    void aReaderThatStartsIsReadyOnlyOnceItHoldsEveryTable() {
+        stage.update(WRITER, "rates.fill", ROWS).result();
+        reader.kill();
+        reader.start();
+        stage.cluster.awaitReady();
+
+        assertThat(count(Counter.ROWS_COPIED)).isGreaterThanOrEqualTo(ROWS);
+        assertThat(gauge("store_other_tables")).isZero();
+        assertThat(count(Counter.FEED_REJECTIONS)).isZero();
+    }
+
+    @Test
+    void aCalmFeedKeepsItsSourceAndNoOtherNodeFollowsAnything() {
+        long moves = count(Counter.FEED_MOVES);
+        stage.runFor(5_000);
+        long settled = count(Counter.FEED_MOVES);
+        longestStallMs(2_000);
+
+        assertThat(settled - moves).isLessThanOrEqualTo(2);
+        assertThat(count(Counter.FEED_MOVES)).isEqualTo(settled);
+        assertThat(stage.cluster.machines().stream().mapToLong(machine -> gauge(machine, "feed_subscribers")))
+                .containsExactly(0L, 0L, 1L, 0L, 0L, 1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"dies", "freezes", "is cut off", "lags"})
+    void aSourceThatFailsIsLeftWithinATenthOfASecondAndLaterTakenBack(String fault) {
+        Machine source = stage.cluster.machine(SOURCE);
+        longestStallMs(5_000);
+        switch (fault) {
+            case "dies" -> source.kill();
+            case "freezes" -> source.pause();
+            case "lags" -> stage.cluster.network().add(LinkFault.lag(Set.of(SOURCE), Set.of(READER), 200_000));
+            default -> stage.cluster.network().add(LinkFault.cut(Set.of(SOURCE), Set.of(READER)));
+        }
+
+        assertThat(longestStallMs(3_000)).isLessThan(100);
+
+        stage.cluster.network().heal();
+        if (source.isPaused()) {
+            source.resume();
+        } else if (!source.isUp()) {
+            source.start();
+        }
+        longestStallMs(8_000);
+        assertThat(gauge(source, "feed_subscribers")).isEqualTo(1);
+        assertThat(count(Counter.FEED_RESTARTS)).isZero();
+    }
+
+    @Test
+    void anElectionCostsNoRows() {
+        stage.cluster.awaitLeader(1).kill();
+        stage.runFor(3_000);
+
+        assertThat(count(Counter.FEED_RESTARTS)).isZero();
+        assertThat(gauge("feed_lag_ms")).isLessThan(500);
+    }
+
+    @Test
+    void lostAndReorderedBatchesCostNoRows() {
+        stage.cluster
+                .network()
+                .add(new LinkFault(
+                        stage.cluster.nodes(node -> node > READER), Set.of(READER), true, 0.2, 0.2, 0, 20_000));
+        longestStallMs(3_000);
+
+        assertThat(count(Counter.FEED_RESTARTS)).isZero();
+        assertThat(count(Counter.FEED_REJECTIONS)).isZero();
+    }
+
+    @Test
+    void aReaderThatHasMissedMoreThanTheWindowFillsAgain() {
+        stage.update(WRITER, "rates.fill", ROWS).result();
+        stage.runFor(1_000);
+        long copied = count(Counter.ROWS_COPIED);
+        reader.pause();
+        stage.runFor(2_000);
+        stage.update(WRITER, "rates.raise", 7).result();
+        stage.runFor(2 * WINDOW_MS);
+        reader.resume();
+        stage.runFor(3_000);
+
+        assertThat(count(Counter.FEED_RESTARTS)).isPositive();
+        assertThat(count(Counter.ROWS_COPIED) - copied).isGreaterThanOrEqualTo(ROWS);
+        assertThat(stage.read(READER, "front.rate", 7).outcome()).isEqualTo("2");
+    }
+
+    @Test
+    void aTableThatOutgrowsTheStoreIsDroppedAndTheOthersStay() {
+        stage.update(WRITER, "rates.fill", ROWS).result();
+        for (int thousand = 0; thousand < 12; thousand++) {
+            stage.update(WRITER, "rates.note", thousand).result();
+            stage.runFor(300);
+            assertThat(gauge("store_bytes")).isLessThanOrEqualTo(gauge("store_capacity_bytes"));
+        }
+        stage.runFor(1_000);
+
+        assertThat(gauge("store_other_tables")).isEqualTo(1);
+        assertThat(gauge("store_unfilled_bytes")).isZero();
+        assertThat(stage.read(READER, "rates.length", 11_999).outcome()).isEqualTo("500");
+    }
+
+    /** Updates and reads for a while, and returns the most by which the reader's store trailed its groups. */
+    private long longestStallMs(int millis) {
+        long longest = 0;
+        for (int step = 0; step < millis / 5; step++) {
+            stage.startUpdate(WRITER, "rates.raise", step, null);
+            stage.startRead(READER, "front.rate", step);
+            stage.runFor(5);
+            longest = Math.max(longest, gauge("feed_lag_ms"));
+        }
+        return longest;
+    }
+
+    private long count(Counter counter) {
+        return reader.replica().counters().get(counter);
+    }
+
+    private long gauge(String name) {
+        return gauge(reader, name);
+    }
+
+    private static long gauge(Machine machine, String name) {
+        return machine.replica().status().gauges().get(name);
+    }
+}
