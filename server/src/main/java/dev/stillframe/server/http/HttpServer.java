@@ -153,6 +153,7 @@ public final class HttpServer {
 
     Route route(HttpRequest head) {
         requested = true;
+        Targets.shorten(head);
         return router.apply(head);
     }
 

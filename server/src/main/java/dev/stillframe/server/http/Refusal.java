@@ -1,5 +1,6 @@
 package dev.stillframe.server.http;
 
+import java.util.Map;
 import dev.stillframe.core.call.Code;
 
 /** Turns a request down on sight of its head, so that its body is never kept. */
@@ -7,12 +8,21 @@ public final class Refusal extends RuntimeException {
     private final transient Reply reply;
 
     public Refusal(int status, Code code, String message) {
+        this(message, Reply.failure(status, code, message));
+    }
+
+    private Refusal(String message, Reply reply) {
         super(message, null, false, false);
-        this.reply = Reply.failure(status, code, message);
+        this.reply = reply;
     }
 
     public Refusal(Code code, String message) {
         this(Reply.statusOf(code), code, message);
+    }
+
+    /** {@code allowed} lists the methods that the path takes, with commas between them. */
+    public static Refusal wrongMethod(String allowed, String message) {
+        return new Refusal(message, Reply.failure(405, Code.BAD_REQUEST, message).withHeaders(Map.of("allow", allowed)));
     }
 
     Reply reply() {

@@ -50,11 +50,22 @@ final class RequestDecoder extends HttpRequestDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+        if (!midRequest && !skipBlankLines(in)) {
+            return;
+        }
         int before = in.readableBytes();
         super.decode(context, in, out);
         midRequest = out.isEmpty() || !(out.get(out.size() - 1) instanceof LastHttpContent);
         bytes = midRequest ? bytes + before - in.readableBytes() : 0;
         seconds = midRequest ? seconds : 0;
+    }
+
+    /** Some clients end a body with a line break, which begins no request. Returns whether anything is left. */
+    private static boolean skipBlankLines(ByteBuf in) {
+        while (in.isReadable() && (in.getByte(in.readerIndex()) == '\r' || in.getByte(in.readerIndex()) == '\n')) {
+            in.skipBytes(1);
+        }
+        return in.isReadable();
     }
 
     boolean isMidRequest() {

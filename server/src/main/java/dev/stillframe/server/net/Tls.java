@@ -1,5 +1,9 @@
 package dev.stillframe.server.net;
 
+import java.io.IOException;
+import java.util.function.Supplier;
+import io.netty.channel.ChannelHandler;
+import java.util.function.Function;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
@@ -41,7 +45,7 @@ public sealed interface Tls {
     }
 
     /** BoringSSL, or the JDK's slower engine on a platform that lacks it. */
-    record On(SslContext http, SslContext acceptor, SslContext dialler) implements Tls {
+    record On(Function<Channel, ChannelHandler> http, SslContext acceptor, SslContext dialler) implements Tls {
         private static On load(NodeFolder folder) {
             try {
                 // Given files, Netty would load all of Bouncy Castle's provider to parse them.
@@ -49,16 +53,25 @@ public sealed interface Tls {
                 X509Certificate own = PemFile.certificate(folder.tlsCertificate());
                 X509Certificate authority = PemFile.certificate(folder.authorityCertificate());
                 return new On(
-                        build(SslContextBuilder.forServer(key, own), authority),
+                        OpenSsl.isAvailable() ? boringSsl(folder) : jdk(build(SslContextBuilder.forServer(key, own), authority)),
                         build(SslContextBuilder.forServer(key, own).clientAuth(ClientAuth.REQUIRE), authority),
                         build(
                                 SslContextBuilder.forClient()
                                         .keyManager(key, own)
                                         .endpointIdentificationAlgorithm("HTTPS"),
                                 authority));
-            } catch (GeneralSecurityException | SSLException | IllegalArgumentException e) {
+            } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
                 throw ClusterException.of("cannot load the TLS key and certificates in " + folder.path(), e);
             }
+        }
+
+        private static Function<Channel, ChannelHandler> boringSsl(NodeFolder folder) throws IOException {
+            var identity = ClientTls.identity(folder.tlsKey(), folder.tlsCertificate());
+            return _ -> new ClientTls(identity);
+        }
+
+        private static Function<Channel, ChannelHandler> jdk(SslContext context) {
+            return channel -> impatient(context.newHandler(channel.alloc()));
         }
 
         private static SslContext build(SslContextBuilder builder, X509Certificate authority) throws SSLException {
@@ -75,7 +88,7 @@ public sealed interface Tls {
 
         @Override
         public void acceptClient(Channel channel) {
-            add(channel, http.newHandler(channel.alloc()));
+            channel.pipeline().addFirst(http.apply(channel));
         }
 
         @Override
@@ -89,8 +102,12 @@ public sealed interface Tls {
         }
 
         private static void add(Channel channel, SslHandler handler) {
+            channel.pipeline().addFirst(impatient(handler));
+        }
+
+        private static SslHandler impatient(SslHandler handler) {
             handler.setCloseNotifyFlushTimeoutMillis(100); // A stalled peer must not hold on to its buffers.
-            channel.pipeline().addFirst(handler);
+            return handler;
         }
     }
 }

@@ -14,14 +14,14 @@ final class Heads {
 
     static Route get(HttpRequest head, Route.Handler handler) {
         if (!head.method().equals(HttpMethod.GET) && !head.method().equals(HttpMethod.HEAD)) {
-            throw new Refusal(405, Code.BAD_REQUEST, "this path takes GET, not " + head.method());
+            throw Refusal.wrongMethod("GET, HEAD", "this path takes GET, not " + head.method());
         }
         return Route.withSmallBody(handler);
     }
 
     static Route post(HttpRequest head, Route route) {
         if (!head.method().equals(HttpMethod.POST)) {
-            throw new Refusal(405, Code.BAD_REQUEST, "this path takes POST, not " + head.method());
+            throw Refusal.wrongMethod("POST", "this path takes POST, not " + head.method());
         }
         return route;
     }

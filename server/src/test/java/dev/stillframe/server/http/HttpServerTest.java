@@ -176,6 +176,16 @@ class HttpServerTest {
     }
 
     @Test
+    void aBlankLineAfterABodyBeginsNoRequest() {
+        var client = new Client().send(post("/echo", "<1>") + "\r\n");
+        client.await("<1>");
+
+        IntStream.range(0, 12).forEach(_ -> server.sweep());
+
+        assertThat(client.send(post("/echo", "<2>")).await("<2>")).doesNotContain("408");
+    }
+
+    @Test
     void aClientThatHasFinishedSendingStillGetsItsReply() {
         var client = new Client().send(post("/hold", "<1>"));
         until(() -> held.size() == 1);

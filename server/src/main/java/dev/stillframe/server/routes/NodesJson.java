@@ -1,0 +1,39 @@
+package dev.stillframe.server.routes;
+
+import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.Member;
+import dev.stillframe.core.call.Json;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.server.http.Reply;
+
+/** The body of {@code /v1/nodes}, from which clients learn where to send their calls. */
+final class NodesJson {
+    /** No node knows another's cores. That one's {@code /v1/ready} has its true weight. */
+    private static final int USUAL_LANES_APART = 4;
+
+    private NodesJson() {}
+
+    /** A node's weight is its number of lanes. */
+    static Reply render(ClusterConfig config, String id, int lanes) {
+        int self = config.member(id).node();
+        Topology topology = config.topology();
+        return Reply.json(Json.object(out -> {
+            out.writeArrayFieldStart("nodes");
+            for (Member member : config.members()) {
+                int node = member.node();
+                out.writeStartObject();
+                out.writeStringField("id", member.id());
+                out.writeStringField("url", config.url(member).toString());
+                out.writeBooleanField("reader", topology.isReader(node));
+                out.writeStringField("group", topology.isVoter(node) ? Topology.groupName(topology.groupOf(node)) : null);
+                out.writeNumberField("weight", areAlike(topology, node, self) ? lanes : topology.isVoter(node) ? 1 : USUAL_LANES_APART);
+                out.writeEndObject();
+            }
+            out.writeEndArray();
+        }));
+    }
+
+    private static boolean areAlike(Topology topology, int one, int other) {
+        return topology.isVoter(one) == topology.isVoter(other) && topology.isReader(one) == topology.isReader(other);
+    }
+}
