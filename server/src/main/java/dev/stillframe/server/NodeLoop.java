@@ -15,6 +15,7 @@ import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.wire.MalformedException;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.lane.CallStats;
+import dev.stillframe.server.lane.Engine;
 import dev.stillframe.server.lane.Lanes;
 import dev.stillframe.server.link.FaultyInbox;
 import dev.stillframe.server.link.Inbox;
@@ -117,8 +118,8 @@ final class NodeLoop {
                         tls,
                         config.limits(),
                         lane -> new Routes(shared, lane),
-                        wake -> replica.openLane(wake, loop::wake),
-                        wake -> replica.openSlowLane(wake, loop::wake)));
+                        wake -> new Engine.Real(replica.openLane(wake, loop::wake)),
+                        wake -> new Engine.Real(replica.openSlowLane(wake, loop::wake))));
         var keys = new KeyWatcher(folder.clusterFile(), access::replaceKeys);
         checkKeys = () -> aside.execute(keys);
         LOG.info(

@@ -3,6 +3,7 @@ package dev.stillframe.system;
 import static dev.stillframe.system.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.stillframe.cluster.ClusterPlan;
@@ -17,8 +18,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,7 +40,9 @@ class ProxyTest {
 
     @BeforeAll
     static void start() {
-        cluster = TestCluster.start(TestCluster.plan(1, 3).withTls(), dir.resolve("cluster"));
+        ClusterPlan shape = TestCluster.plan(1, 3);
+        var plan = new ClusterPlan(shape.topology(), shape.firstPort(), List.of("localhost"), true, shape.limits());
+        cluster = TestCluster.start(plan, dir.resolve("cluster"));
     }
 
     @AfterAll
@@ -89,11 +92,17 @@ class ProxyTest {
     void noCallThroughNginxFailsWhileEachNodeRestartsInTurn() throws Exception {
         assumeTrue(Files.isExecutable(NGINX), "nginx is not installed");
         int port = FreePorts.find(1);
-        Process nginx = new ProcessBuilder(NGINX.toString(), "-p", dir.toString(), "-c", nginxFile(port).toString())
+        Process nginx = new ProcessBuilder(
+                        NGINX.toString(),
+                        "-p",
+                        dir.toString(),
+                        "-c",
+                        nginxFile(port).toString())
                 .redirectErrorStream(true)
                 .redirectOutput(dir.resolve("nginx.log").toFile())
                 .start();
-        try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+        try (var http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             eventually("nginx listens", () -> !FreePorts.areFree(port, 1));
             var put = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/shop/v1/update/cell-0/put"))
                     .header("Authorization", "Bearer " + cluster.folder().clientKey())
@@ -126,7 +135,7 @@ class ProxyTest {
         String page = Files.readString(Path.of("../docs/containers.md"));
         String example = page.split("```nginx\n", 2)[1].split("```", 2)[0];
         for (Member member : cluster.folder().config().members()) {
-            example = example.replaceFirst("db\\d:\\d+", member.host() + ":" + member.httpPort());
+            example = example.replaceFirst("db\\d:\\d+", "127.0.0.1:" + member.httpPort());
         }
         example = example.replace("listen 8080", "listen 127.0.0.1:" + port)
                 .replace("/etc/stillframe", cluster.folder().path().toString())

@@ -1,7 +1,7 @@
 package dev.stillframe.server.http;
 
-import java.util.Map;
 import dev.stillframe.core.call.Code;
+import java.util.Map;
 
 /** Turns a request down on sight of its head, so that its body is never kept. */
 public final class Refusal extends RuntimeException {
@@ -22,7 +22,8 @@ public final class Refusal extends RuntimeException {
 
     /** {@code allowed} lists the methods that the path takes, with commas between them. */
     public static Refusal wrongMethod(String allowed, String message) {
-        return new Refusal(message, Reply.failure(405, Code.BAD_REQUEST, message).withHeaders(Map.of("allow", allowed)));
+        return new Refusal(
+                message, Reply.failure(405, Code.BAD_REQUEST, message).withHeaders(Map.of("allow", allowed)));
     }
 
     Reply reply() {

@@ -24,6 +24,7 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
     private static final String JSON = "application/json";
     private static final int MAX_HEAD_BYTES = 256;
     private static final byte[] OK_JSON_HEAD = head(200, JSON);
+    private static final byte[] OVERLOADED_HEAD = head(429, JSON);
 
     public Reply(int status, String contentType, byte[] body) {
         this(status, contentType, body, Map.of());
@@ -88,9 +89,16 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
     /** Head and body in one buffer, so that they leave in one TLS record and one system call. */
     ByteBuf encode(ByteBufAllocator buffers, boolean withBody, String extraHeader) {
         ByteBuf out = buffers.directBuffer(MAX_HEAD_BYTES + (withBody ? body.length : 0));
-        out.writeBytes(status == 200 && contentType.equals(JSON) ? OK_JSON_HEAD : head(status, contentType));
+        out.writeBytes(head());
         ByteBufUtil.writeAscii(out, body.length + "\r\n" + (headers.isEmpty() ? "" : lines()) + extraHeader + "\r\n");
         return withBody ? out.writeBytes(body) : out;
+    }
+
+    private byte[] head() {
+        boolean json = contentType.equals(JSON);
+        return json && status == 200
+                ? OK_JSON_HEAD
+                : json && status == 429 ? OVERLOADED_HEAD : head(status, contentType);
     }
 
     private String lines() {

@@ -13,7 +13,7 @@ public final class CallStats {
      *
      * @param refusals the reads that lanes refused themselves, which no engine has counted
      */
-    public record Totals(Histogram reads, Histogram updates, Map<Code, Long> refusals) {}
+    public record Totals(int lanes, Histogram reads, Histogram updates, Map<Code, Long> refusals) {}
 
     private final Histogram reads = new Histogram();
     private final Histogram updates = new Histogram();
@@ -28,7 +28,7 @@ public final class CallStats {
     }
 
     static Totals sum(List<CallStats> lanes) {
-        var totals = new Totals(new Histogram(), new Histogram(), new EnumMap<>(Code.class));
+        var totals = new Totals(lanes.size(), new Histogram(), new Histogram(), new EnumMap<>(Code.class));
         for (CallStats lane : lanes) {
             totals.reads().addAll(lane.reads);
             totals.updates().addAll(lane.updates);

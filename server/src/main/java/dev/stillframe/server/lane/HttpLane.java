@@ -4,7 +4,6 @@ import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
-import dev.stillframe.core.read.Lane;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.HttpServer;
 import dev.stillframe.server.net.PolledLoop;
@@ -29,7 +28,7 @@ public final class HttpLane implements Executor {
     /** An engine that is merely slow refuses a late read itself, in about this time. */
     static final long GRACE_NANOS = 100_000_000;
 
-    private static final Failure TOO_BUSY = new Failure(
+    public static final Failure TOO_BUSY = new Failure(
             Code.OVERLOADED,
             "this node is too busy: the read would have waited for over " + ReadQueue.LONGEST_WAIT_NANOS / 1_000_000
                     + " ms");
@@ -37,7 +36,7 @@ public final class HttpLane implements Executor {
     private final Transport transport = new Transport();
     private final PolledLoop loop = transport.loop();
     private final String name;
-    private final Function<Runnable, Lane> engines;
+    private final Function<Runnable, Engine> engines;
     private final Lanes.Setup setup;
     private final SlowReads slowReads;
     private final CallStats stats = new CallStats();
@@ -51,7 +50,12 @@ public final class HttpLane implements Executor {
     private boolean stopping;
     private volatile boolean stopped;
 
-    HttpLane(String name, Function<Runnable, Lane> engines, Lanes.Setup setup, HttpBudget budget, SlowReads slowReads) {
+    HttpLane(
+            String name,
+            Function<Runnable, Engine> engines,
+            Lanes.Setup setup,
+            HttpBudget budget,
+            SlowReads slowReads) {
         this.name = name;
         this.engines = engines;
         this.setup = setup;

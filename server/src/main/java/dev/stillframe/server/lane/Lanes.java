@@ -1,7 +1,6 @@
 package dev.stillframe.server.lane;
 
 import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.read.Lane;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.HttpListener;
 import dev.stillframe.server.http.Route;
@@ -34,8 +33,8 @@ public final class Lanes {
             Tls tls,
             Limits limits,
             Function<HttpLane, Function<HttpRequest, Route>> routes,
-            Function<Runnable, Lane> engines,
-            Function<Runnable, Lane> slowEngine) {}
+            Function<Runnable, Engine> engines,
+            Function<Runnable, Engine> slowEngine) {}
 
     private final SlowReads slowReads = new SlowReads();
     private final List<HttpLane> lanes;

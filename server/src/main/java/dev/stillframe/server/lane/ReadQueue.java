@@ -13,7 +13,10 @@ final class ReadQueue {
     /** A few slow reads, as on a node that has just started, are no overload. */
     static final int ALWAYS_ROOM_FOR = 64;
 
-    /** One dear read says little about the next, so the estimate counts only once reads really wait. */
+    /** One dear read, or one pause, says little about the next. */
+    private static final long DEAREST_READ_NANOS = 5_000_000;
+
+    /** The estimate counts only once reads really wait. */
     private static final long BACKLOG_NANOS = 20_000_000;
 
     /** The estimate follows about this much of the lane's recent work. */
@@ -50,7 +53,7 @@ final class ReadQueue {
     /** Hears that the lane got through some reads in this time, with all that it did beside them. */
     void served(int count, long nanos) {
         recentReads += count;
-        recentNanos += nanos;
+        recentNanos += Math.min(nanos, count * DEAREST_READ_NANOS);
         if (recentNanos > MEMORY_NANOS) {
             recentNanos /= 2;
             recentReads = (recentReads + 1) / 2;

@@ -1,7 +1,6 @@
 package dev.stillframe.server.lane;
 
 import dev.stillframe.core.call.Response;
-import dev.stillframe.core.read.Lane;
 import dev.stillframe.core.sandbox.ServiceThread;
 import dev.stillframe.server.net.PolledLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -25,7 +24,7 @@ final class Shift {
     private record Answered(OpenRead read, Response response) {}
 
     final ServiceThread thread;
-    final Lane engine;
+    final Engine engine;
     private final PolledLoop loop;
 
     /** Odd during a turn. Of the thread that ends a turn and the one that relieves it, one wins. */
@@ -38,7 +37,7 @@ final class Shift {
     private long waitNanos;
 
     /** {@code engines} is given the way to wake this shift. */
-    Shift(String name, PolledLoop loop, Function<Runnable, Lane> engines, Consumer<Shift> work) {
+    Shift(String name, PolledLoop loop, Function<Runnable, Engine> engines, Consumer<Shift> work) {
         this.thread =
                 new ServiceThread(name, () -> FastThreadLocalThread.runWithFastThreadLocal(() -> work.accept(this)));
         this.loop = loop;

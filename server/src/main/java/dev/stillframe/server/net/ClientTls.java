@@ -1,8 +1,5 @@
 package dev.stillframe.server.net;
 
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.lang.ref.Reference;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,7 +9,10 @@ import io.netty.internal.tcnative.Buffer;
 import io.netty.internal.tcnative.SSL;
 import io.netty.internal.tcnative.SSLContext;
 import java.io.IOException;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -62,7 +62,8 @@ final class ClientTls extends ChannelDuplexHandler {
                             | SSL.SSL_OP_NO_TLSv1_2);
             long certificateText = load(certificate);
             long keyText = load(key);
-            var identity = new Identity(context, SSL.parseX509Chain(certificateText), SSL.parsePrivateKey(keyText, null));
+            var identity =
+                    new Identity(context, SSL.parseX509Chain(certificateText), SSL.parsePrivateKey(keyText, null));
             SSL.freeBIO(certificateText);
             SSL.freeBIO(keyText);
             return identity;
@@ -74,10 +75,13 @@ final class ClientTls extends ChannelDuplexHandler {
     private static long load(Path file) throws Exception {
         byte[] text = Files.readAllBytes(file);
         ByteBuffer direct = ByteBuffer.allocateDirect(text.length).put(text);
-        long bio = SSL.newMemBIO();
-        SSL.bioWrite(bio, Buffer.address(direct), text.length);
-        Reference.reachabilityFence(direct);
-        return bio;
+        try {
+            long bio = SSL.newMemBIO();
+            SSL.bioWrite(bio, Buffer.address(direct), text.length);
+            return bio;
+        } finally {
+            Reference.reachabilityFence(direct);
+        }
     }
 
     @Override

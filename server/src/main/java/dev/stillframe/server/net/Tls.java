@@ -1,23 +1,22 @@
 package dev.stillframe.server.net;
 
-import java.io.IOException;
-import java.util.function.Supplier;
-import io.netty.channel.ChannelHandler;
-import java.util.function.Function;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.PemFile;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.function.Function;
 import javax.net.ssl.SSLException;
 
 /** Puts TLS 1.3 on a node's connections, if its cluster uses it. */
@@ -53,7 +52,9 @@ public sealed interface Tls {
                 X509Certificate own = PemFile.certificate(folder.tlsCertificate());
                 X509Certificate authority = PemFile.certificate(folder.authorityCertificate());
                 return new On(
-                        OpenSsl.isAvailable() ? boringSsl(folder) : jdk(build(SslContextBuilder.forServer(key, own), authority)),
+                        OpenSsl.isAvailable()
+                                ? boringSsl(folder)
+                                : jdk(build(SslContextBuilder.forServer(key, own), authority)),
                         build(SslContextBuilder.forServer(key, own).clientAuth(ClientAuth.REQUIRE), authority),
                         build(
                                 SslContextBuilder.forClient()

@@ -32,6 +32,9 @@ final class CallRoute {
     private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
     private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
 
+    /** Made once, since an overloaded node sends little else. */
+    private static final Reply TOO_BUSY = Reply.of(HttpLane.TOO_BUSY);
+
     private final ReplicaGuard replica;
     private final FailureLog failures;
     private final HttpLane lane;
@@ -110,7 +113,7 @@ final class CallRoute {
         if (response instanceof Failure failure) {
             failures.note(request, context, failure);
         }
-        Reply reply = Reply.of(shownTo(caller, request, response));
+        Reply reply = response.equals(HttpLane.TOO_BUSY) ? TOO_BUSY : Reply.of(shownTo(caller, request, response));
         return context == null ? reply : reply.withHeaders(Map.of(TRACEPARENT.toString(), context.header()));
     }
 

@@ -25,8 +25,11 @@ final class NodesJson {
                 out.writeStringField("id", member.id());
                 out.writeStringField("url", config.url(member).toString());
                 out.writeBooleanField("reader", topology.isReader(node));
-                out.writeStringField("group", topology.isVoter(node) ? Topology.groupName(topology.groupOf(node)) : null);
-                out.writeNumberField("weight", areAlike(topology, node, self) ? lanes : topology.isVoter(node) ? 1 : USUAL_LANES_APART);
+                out.writeStringField(
+                        "group", topology.isVoter(node) ? Topology.groupName(topology.groupOf(node)) : null);
+                out.writeNumberField(
+                        "weight",
+                        areAlike(topology, node, self) ? lanes : topology.isVoter(node) ? 1 : USUAL_LANES_APART);
                 out.writeEndObject();
             }
             out.writeEndArray();

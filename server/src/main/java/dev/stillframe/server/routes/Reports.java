@@ -2,6 +2,7 @@ package dev.stillframe.server.routes;
 
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.core.call.Code;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.survey.Vitals;
 import dev.stillframe.server.http.Reply;
@@ -61,6 +62,19 @@ public final class Reports {
             Catalog catalog = it.catalog();
             aside.reply(() -> OpenApi.render(catalog, caller, config.get().tls()), done);
         });
+    }
+
+    void nodes(Consumer<Reply> done) {
+        int lanes = calls.get().lanes();
+        aside.reply(() -> NodesJson.render(config, id, lanes), done);
+    }
+
+    /** It gives no reason, because it needs no key. */
+    void readiness(Consumer<Reply> done) {
+        replica.run(it -> done.accept(
+                it.isReady()
+                        ? Reply.json("{\"ok\":true,\"weight\":" + calls.get().lanes() + "}")
+                        : Reply.failure(Code.UNAVAILABLE, "this node is not ready; see `stillframe status`")));
     }
 
     void consoleFile(String name, Consumer<Reply> done) {

@@ -21,7 +21,6 @@ public final class Routes implements Function<HttpRequest, Route> {
     /** Updates mostly wait for their block, and a node has room for eight times as many. */
     private static final int UPDATES_SIDE_BY_SIDE = 256;
 
-    private final ReplicaGuard replica;
     private final Crossing crossing;
     private final Access access;
     private final CallRoute calls;
@@ -29,7 +28,6 @@ public final class Routes implements Function<HttpRequest, Route> {
     private final AdminRoutes admin;
 
     public Routes(Shared shared, HttpLane lane) {
-        this.replica = shared.replica;
         this.crossing = new Crossing(lane, shared.replicaThread);
         this.access = shared.access;
         this.calls = new CallRoute(shared, lane, crossing);
@@ -66,7 +64,8 @@ public final class Routes implements Function<HttpRequest, Route> {
             case "/", "/console" -> get(head, (_, done) -> done.accept(Reply.redirect(CONSOLE)));
             case "/v1/survey" -> survey(head);
             case "/v1/openapi.json" -> openApi(head);
-            case "/v1/ready" -> get(head, (_, done) -> replica.run(it -> done.accept(readiness(it.isReady()))));
+            case "/v1/ready" -> get(head, (_, done) -> reports.readiness(done));
+            case "/v1/nodes" -> nodes(head);
             case "/metrics" -> metrics(head);
             default -> throw notFound(path);
         };
@@ -79,9 +78,9 @@ public final class Routes implements Function<HttpRequest, Route> {
                         + "SERVICE/METHOD");
     }
 
-    /** It gives no reason, because it needs no key. */
-    private static Reply readiness(boolean ready) {
-        return ready ? Reply.OK : Reply.failure(Code.UNAVAILABLE, "this node is not ready; see `stillframe status`");
+    private Route nodes(HttpRequest head) {
+        access.caller(head.headers());
+        return get(head, (_, done) -> reports.nodes(done));
     }
 
     private Route metrics(HttpRequest head) {

@@ -1,0 +1,68 @@
+package dev.stillframe.server.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.call.Request;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lane on a made-up clock, on which a read takes 100 µs. */
+class ReadQueueTest {
+    private static final long READ_NANOS = 100_000;
+    private static final int READS_PER_S = 10_000;
+    private static final Request REQUEST = Request.read("service", "method", new byte[0], null);
+
+    private final ReadQueue queue = new ReadQueue();
+    private long nowNanos;
+    private int refused;
+    private long longestWaitNanos;
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5})
+    void underOverloadTheLaneStaysFullAndPrompt(int times) {
+        offer(times, 2 * READS_PER_S);
+
+        assertThat(longestWaitNanos).isLessThan(2 * ReadQueue.LONGEST_WAIT_NANOS);
+        assertThat(refused + queue.size()).isEqualTo((times - 1) * 2 * READS_PER_S);
+
+        offer(0, READS_PER_S / 5);
+        assertThat(queue.size()).isZero();
+    }
+
+    @Test
+    void aBurstThatTheLaneCanWorkOffInTimeIsTaken() {
+        offer(1, READS_PER_S);
+        offer(900, 1);
+        offer(1, READS_PER_S);
+
+        assertThat(refused).isZero();
+    }
+
+    @Test
+    void oneDearReadRefusesNobody() {
+        queue.served(1, 90_000_000);
+        offer(500, 1);
+        offer(1, READS_PER_S);
+
+        assertThat(refused).isZero();
+    }
+
+    /** That many arrivals in the time of each read. */
+    private void offer(int arrivals, int steps) {
+        for (int step = 0; step < steps; step++, nowNanos += READ_NANOS) {
+            for (int i = 0; i < arrivals; i++) {
+                if (queue.isFull(nowNanos)) {
+                    refused++;
+                } else {
+                    queue.add(new OpenRead(REQUEST, nowNanos, 0, _ -> {}));
+                }
+            }
+            OpenRead read = queue.poll();
+            if (read != null) {
+                longestWaitNanos = Math.max(longestWaitNanos, nowNanos - read.arrivedNanos);
+                queue.served(1, READ_NANOS);
+            }
+        }
+    }
+}
