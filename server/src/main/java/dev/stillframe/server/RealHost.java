@@ -39,14 +39,17 @@ final class RealHost implements Host {
         this.serviceWorker = new ServiceRunner(loop, stalls);
     }
 
+    @Override
     public Worker serviceWorker() {
         return serviceWorker;
     }
 
+    @Override
     public long serviceCpuMicros() {
         return serviceWorker.cpuMicros();
     }
 
+    @Override
     public void abandonServiceWorker() {
         serviceWorker.abandon();
     }

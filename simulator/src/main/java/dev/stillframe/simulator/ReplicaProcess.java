@@ -28,6 +28,7 @@ final class ReplicaProcess implements Host {
     private static final long LOG_JOB_MICROS = 2_000;
     private static final long BULK_JOB_MICROS = 10_000;
     private static final long PROOF_JOB_MICROS = 500;
+    private static final long SERVICE_JOB_MICROS = 200;
     private static final long LONGEST_SLEEP_MICROS = 60_000_000;
 
     /** A turn takes time, so a replica that always asks for another cannot stop the clock. */
@@ -40,6 +41,7 @@ final class ReplicaProcess implements Host {
     private final Worker logWorker;
     private final Worker bulkWorker;
     private final Worker proofWorker;
+    private final Worker serviceWorker;
     private final Replica replica;
     private final Queue<Consumer<Replica>> inbox = new ArrayDeque<>();
     private final List<Runnable> frozen = new ArrayList<>();
@@ -67,6 +69,7 @@ final class ReplicaProcess implements Host {
         logWorker = new SimulatedWorker(this, machine, random.split(), LOG_JOB_MICROS);
         bulkWorker = new SimulatedWorker(this, machine, random.split(), BULK_JOB_MICROS);
         proofWorker = new SimulatedWorker(this, machine, random.split(), PROOF_JOB_MICROS);
+        serviceWorker = SimulatedWorker.withoutDisk(this, machine, random.split(), SERVICE_JOB_MICROS);
         ended = true; // Stays so if the start fails, which cancels any job that it has submitted.
         replica = Replica.start(settings, this);
         ended = false;
@@ -116,6 +119,11 @@ final class ReplicaProcess implements Host {
     @Override
     public Worker proofWorker() {
         return proofWorker;
+    }
+
+    @Override
+    public Worker serviceWorker() {
+        return serviceWorker;
     }
 
     @Override

@@ -13,6 +13,7 @@ final class SimulatedWorker implements Worker {
     private final Machine machine;
     private final RandomGenerator random;
     private final long mostMicros;
+    private boolean usesDisk = true;
     private final Queue<Job<Runnable>> jobs = new ArrayDeque<>();
 
     SimulatedWorker(ReplicaProcess process, Machine machine, RandomGenerator random, long mostMicros) {
@@ -20,6 +21,13 @@ final class SimulatedWorker implements Worker {
         this.machine = machine;
         this.random = random;
         this.mostMicros = mostMicros;
+    }
+
+    /** A worker that a slow drive does not hold up. */
+    static Worker withoutDisk(ReplicaProcess process, Machine machine, RandomGenerator random, long mostMicros) {
+        var worker = new SimulatedWorker(process, machine, random, mostMicros);
+        worker.usesDisk = false;
+        return worker;
     }
 
     @Override
@@ -34,7 +42,7 @@ final class SimulatedWorker implements Worker {
     }
 
     private void beginNext() {
-        process.after(random.nextLong(mostMicros + machine.drive().slownessMicros()), this::finish);
+        process.after(random.nextLong(mostMicros + (usesDisk ? machine.drive().slownessMicros() : 0)), this::finish);
     }
 
     private void finish() {

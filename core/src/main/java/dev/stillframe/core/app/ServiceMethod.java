@@ -15,6 +15,7 @@ import dev.stillframe.core.sandbox.Meter;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -161,6 +162,14 @@ public final class ServiceMethod {
         }
         Object value = entry.shardKey(argument);
         return value == null ? -1 : service.shardOf(key.codec(), value);
+    }
+
+    /** The hash by which an argument's shard key picks a shard, however many there are. */
+    public OptionalLong shardKeyHash(@Nullable Object argument) {
+        Object value = key == null || argument == null ? null : entry.shardKey(argument);
+        return key == null || value == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(key.codec().shardHash(value));
     }
 
     /** The shard key as the argument holds it, if it has one. Unlike an accessor, this runs no service code. */

@@ -1,54 +1,79 @@
 package dev.stillframe.core.block;
 
+import dev.stillframe.core.ledger.AppliedBlock;
+import dev.stillframe.core.ledger.Changes;
+import dev.stillframe.core.ledger.Header;
+import dev.stillframe.core.ledger.Tally;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
-import dev.stillframe.core.wire.MalformedException;
-import java.util.List;
+import dev.stillframe.core.wire.Sha256;
+import java.security.MessageDigest;
 
 /**
- * One log entry. Consensus's own entries have no bytes, and count as blocks with nothing in them.
+ * One log entry, which holds what its updates did. Applying it takes no service code and no rule of the platform's, so no
+ * restart, JDK or later release can change it.
  *
- * @param proposedStamp what the leader asks for. The stamp is at least one more than the last block's
- * @param wallMicros the leader's wall clock at the proposed stamp
- * @param keyLifeMicros the running time after which this block forgets idempotency keys
+ * <pre>
+ * header | updates (length, bytes) | internal changes (length, bytes) | changes (length, bytes)
+ * </pre>
+ *
+ * @param updates each call or message, and its {@link Effect}, for {@code stillframe log}
+ * @param internal its changes to the rows that no read uses
  */
-public record Block(int version, long proposedStamp, long wallMicros, long keyLifeMicros, List<Item> items) {
-    private static final int VERSION = 2;
+public record Block(Header header, byte[] updates, Changes internal, Changes changes) {
+    /** The most running time that one block adds, however far its stamp has jumped. */
+    static final long LONGEST_STEP_MICROS = 500_000;
 
-    public Block(long proposedStamp, long wallMicros, long keyLifeMicros, List<Item> items) {
-        this(VERSION, proposedStamp, wallMicros, keyLifeMicros, items);
+    private static final byte[] NO_UPDATES = {};
+
+    /** Whether an entry holds {@link Commands} instead, given the header before it. */
+    public static boolean isOfFormatOne(byte[] payload, Header previous) {
+        return (payload.length == 0 ? previous.format() : payload[0]) == 1;
     }
 
+    /** Its changes share the array. */
     public static Block parse(byte[] payload) {
-        if (payload.length == 0) {
-            return new Block(0, 0, 0, Long.MAX_VALUE, List.of());
-        }
         Decoder in = new Decoder(payload);
-        int version = in.u8();
-        if (version < 1 || version > VERSION) {
-            throw new MalformedException("a block has format " + version + ", and this release reads " + VERSION);
-        }
-        return new Block(version, in.i64(), in.i64(), in.varint(), in.list(Item::read));
+        return new Block(Header.read(in), in.bytes(), Changes.read(in), Changes.read(in));
     }
 
-    public boolean hasUpdates() {
-        for (Item item : items) {
-            if (item instanceof Item.Update) {
-                return true;
-            }
-        }
-        return false;
+    /** What an entry of consensus's own, which has no bytes, counts as. */
+    public static Block emptyAfter(AppliedBlock previous, long term) {
+        Header last = previous.header();
+        Tally tally = last.tally();
+        var header = new Header(
+                Header.FORMAT,
+                last.height() + 1,
+                term,
+                last.stamp() + 1,
+                last.regime(),
+                new Tally(tally.wallMicros(), tally.runningMicros() + 1, tally.keyBytes(), tally.ids()),
+                previous.digest(),
+                effectsHash(NO_UPDATES, Changes.NONE),
+                Changes.NONE.hash(),
+                last.root());
+        return new Block(header, NO_UPDATES, Changes.NONE, Changes.NONE);
     }
 
-    /** The payload of this block with these items, already encoded, in place of its own. */
-    public byte[] payloadWith(int count, Encoder encodedItems) {
-        return new Encoder(32 + encodedItems.size())
-                .u8(VERSION)
-                .i64(proposedStamp)
-                .i64(wallMicros)
-                .varint(keyLifeMicros)
-                .varint(count)
-                .raw(encodedItems.buffer(), 0, encodedItems.size())
-                .toBytes();
+    static byte[] effectsHash(byte[] updates, Changes internal) {
+        MessageDigest sha256 = Sha256.create();
+        sha256.update(updates);
+        return sha256.digest(internal.hash());
+    }
+
+    /** Whether it only marks time, so that there is nothing to reproduce. */
+    public boolean isEmpty() {
+        return updates.length == 0 && internal.isEmpty() && changes.isEmpty();
+    }
+
+    public byte[] toPayload() {
+        Encoder out = new Encoder(256 + updates.length + internal.bytes() + changes.bytes());
+        header.write(out);
+        return changes.write(internal.write(out.bytes(updates))).toBytes();
+    }
+
+    /** The height that it makes, whose state is worked out when somebody needs it. */
+    public AppliedBlock after(AppliedBlock previous) {
+        return AppliedBlock.after(previous, header, changes, internal);
     }
 }

@@ -15,6 +15,7 @@ import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Changes;
 import dev.stillframe.core.ledger.Header;
 import dev.stillframe.core.ledger.Overlay;
+import dev.stillframe.core.ledger.Regime;
 import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.ledger.Tally;
 import dev.stillframe.core.message.Letter;
@@ -27,11 +28,15 @@ import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.Sha256;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The application of one block. A leader runs each update as it fills the block, and the others from its items. */
+/**
+ * One run of a block's {@link Commands}. A leader makes them up as it goes, and a replica that reproduces the block runs
+ * them as they came. It belongs to one thread at a time.
+ */
 public final class BlockRun {
     /** A leader enforced its own limits before an update got into the log. These only stop a replica that has diverged. */
     private static final Limits REPLAY_LIMITS = Limits.DEFAULTS
@@ -41,45 +46,53 @@ public final class BlockRun {
             .with(Limit.WRITES, Integer.MAX_VALUE)
             .with(Limit.VALUE_BYTES, Integer.MAX_VALUE);
 
-    /** The most running time that one block adds, however far its stamp has jumped. */
-    private static final long LONGEST_STEP_MICROS = 500_000;
-
     private final Settings settings;
     private final AppliedBlock previous;
     private final long term;
-    private final Block block;
+    private final Commands opening;
     private final Catalog catalog;
     private final long stamp;
     private final long runningMicros;
-    private final Draft tree;
+    private final Snapshot base;
+    private final boolean roomy;
+
+    /** A {@link Draft} for format 1, whose root depends on the order of the writes, and otherwise an {@link Overlay}. */
     private final WritableRows draft;
+
+    private final WritableRows recorded = new RecordedRows();
+    private final List<Item> items = new ArrayList<>();
+    private final Encoder shown = new Encoder();
     private final Encoder effects = new Encoder();
+    private int[] checks = new int[16];
     private @Nullable Leap oldestLeap;
+    private Regime regime;
     private long keyBytes;
     private long ids;
     private int updates;
-    private long steps;
-    private long writtenBytes;
     private long addedBytes;
 
-    /** {@code catalog} is the code of the previous state. The block's items are not applied yet. */
-    public BlockRun(Settings settings, AppliedBlock previous, long term, Block block, Catalog catalog) {
+    /** {@code catalog} is the code of the previous state. The items of {@code opening} are not applied. */
+    public BlockRun(Settings settings, AppliedBlock previous, long term, Commands opening, Catalog catalog) {
         Tally before = previous.header().tally();
         this.settings = settings;
         this.previous = previous;
         this.term = term;
-        this.block = block;
+        this.opening = opening;
         this.catalog = catalog;
-        this.stamp = Math.max(block.proposedStamp(), previous.stamp() + 1);
-        this.runningMicros = before.runningMicros() + Math.min(stamp - previous.stamp(), LONGEST_STEP_MICROS);
-        this.tree =
-                previous.state().edit(previous.state().bytes() < settings.heapShareBytes(Limit.STATE_HEAP_PERCENT) / 2);
-        this.draft = (block.version() == 0 ? previous.header().format() : block.version()) == 1
-                ? tree
-                : new Overlay(previous.state());
+        this.stamp = Math.max(opening.proposedStamp(), previous.stamp() + 1);
+        this.runningMicros = before.runningMicros() + Math.min(stamp - previous.stamp(), Block.LONGEST_STEP_MICROS);
+        this.base = previous.state();
+        this.roomy = isRoomy(settings, base);
+        this.draft = opening.format() == 1 ? base.edit(roomy) : new Overlay(base);
+        this.regime = previous.header().regime();
         this.oldestLeap = Leap.oldest(draft);
         this.keyBytes = before.keyBytes();
         this.ids = before.ids();
+    }
+
+    /** Whether a state is small enough to take a little more heap, and be hashed faster. */
+    public static boolean isRoomy(Settings settings, Snapshot state) {
+        return state.bytes() < settings.heapShareBytes(Limit.STATE_HEAP_PERCENT) / 2;
     }
 
     public long height() {
@@ -92,7 +105,7 @@ public final class BlockRun {
 
     /** Whether the stamp is further from the last than running time follows, as after a jump of the clock or an outage. */
     public boolean hasLeapt() {
-        return stamp - previous.stamp() > LONGEST_STEP_MICROS;
+        return stamp - previous.stamp() > Block.LONGEST_STEP_MICROS;
     }
 
     /**
@@ -107,18 +120,42 @@ public final class BlockRun {
         return catalog;
     }
 
-    /** The state so far. */
+    /** The state so far. Writing to it adds items, and it keeps the arrays. */
     public WritableRows state() {
-        return draft;
+        return recorded;
+    }
+
+    /** About the most that the state takes by now. */
+    public long stateBytes() {
+        return base.bytes() + addedBytes();
+    }
+
+    public Regime regime() {
+        return regime;
+    }
+
+    public long ids() {
+        return ids;
+    }
+
+    /** All that it has done so far. */
+    public Commands commands() {
+        return new Commands(
+                opening.format(), opening.proposedStamp(), opening.wallMicros(), opening.keyLifeMicros(), items);
+    }
+
+    /** Each update's {@link Execution#check}, or 0 if it failed without a run. */
+    public int[] checks() {
+        return Arrays.copyOf(checks, updates);
+    }
+
+    /** About what its updates' arguments and results take. */
+    public long shownBytes() {
+        return shown.size();
     }
 
     public long keyBytes() {
         return keyBytes;
-    }
-
-    /** The counted steps of every run so far, whether or not it took effect. */
-    public long steps() {
-        return steps;
     }
 
     /** About the most that its updates have added to the state so far: rows, messages and receipts. */
@@ -128,17 +165,35 @@ public final class BlockRun {
 
     /** Runs an update on the state so far, and changes nothing. */
     public Execution execute(Task task, long time, Answers answers, Limits limits) {
-        Execution execution = new UpdateRun(task, new Transaction(draft, ids), answers, time, settings, limits).run();
-        steps += execution.steps();
-        return execution;
+        return new UpdateRun(task, new Transaction(draft, ids), answers, time, settings, limits).run();
     }
 
-    /** Applies an item from its own contents alone. */
+    /** Runs an update with what its leader was told, and changes nothing. Null if it cannot even start. */
+    public @Nullable Execution runAgain(Item.Update item) {
+        Iterator<Result> answers = item.inputs().answers().iterator();
+        try {
+            return execute(
+                    Task.of(item, catalog, REPLAY_LIMITS),
+                    item.inputs().time(),
+                    _ -> answers.hasNext() ? answers.next() : null,
+                    REPLAY_LIMITS);
+        } catch (Refusal e) {
+            return null;
+        }
+    }
+
+    /** Applies an item that runs no service code. */
     public void apply(Item item) {
+        items.add(item);
         switch (item) {
-            case Item.Update update -> commit(update, replay(update));
+            case Item.Update _ -> throw new IllegalArgumentException("an update is committed with its run");
+            case Item.RaiseIds raise -> ids = Math.max(ids, raise.ids());
+            case Item.Enter enter -> regime = enter.regime();
             case Item.Prune prune -> prune.channel().prune(draft, prune.upTo());
-            case Item.Install install -> Jars.store(draft, install.release(), install.jar());
+            case Item.Install install -> {
+                Jars.store(draft, install.release(), install.jar());
+                Item.write(new Item.Install(install.release(), new byte[0]), shown);
+            }
             case Item.Retire retire -> PastReleases.retireFor(draft, retire.next());
             case Item.Grace grace -> {
                 new Leap(previous.stamp(), runningMicros + grace.micros()).store(draft);
@@ -175,7 +230,7 @@ public final class BlockRun {
             result = value;
             take(execution.transaction(), sent);
         } else if (result == null) {
-            // The digest will differ from the leader's, and this replica will rebuild.
+            // Only in a log of format 1. The digest will differ from the leader's, and this replica will rebuild.
             result = new Failure(Code.SERVICE_ERROR, "the update did not run as it did on the leader");
         }
         switch (item) {
@@ -183,9 +238,13 @@ public final class BlockRun {
                 keyBytes += receiptOf(call, result).store(draft, call.shard(), call.identity(), runningMicros, updates);
             case Item.Delivery delivery -> acknowledge(delivery.message(), result, sent);
         }
-        updates++;
+        items.add(item);
+        checks = updates < checks.length ? checks : Arrays.copyOf(checks, 2 * updates);
+        checks[updates++] = execution == null ? 0 : execution.check();
         Effect effect = new Effect(result, sent);
         effect.write(effects);
+        Item.write(item.with(item.inputs().shown()), shown);
+        effect.write(shown);
         return effect;
     }
 
@@ -195,70 +254,89 @@ public final class BlockRun {
                 key.typed(), key.understood(), height(), stamp, call.inputs().reads(), result);
     }
 
-    /** Ends the block, whose log entry is {@code payload}. */
-    public Finished finish(byte[] payload) {
-        keyBytes -= Receipt.forget(draft, expiredUpTo(), runningMicros - block.keyLifeMicros());
-        if (oldestLeap != null && oldestLeap.untilRunningMicros() <= runningMicros) {
-            oldestLeap.forget(draft);
-        }
-        Changes changes = Changes.NONE;
-        if (draft instanceof Overlay overlay) {
-            changes = overlay.changes(key -> !StateKeys.isInternal(key));
-            changes.applyTo(tree);
-            overlay.changes(StateKeys::isInternal).applyTo(tree);
-        }
-        long copiedBytes = tree.copiedBytes();
-        Snapshot state = tree.commit();
-        byte[] results = effects.toBytes();
+    /** Ends the block. */
+    public Finished finish() {
+        Tally tally = close(opening.wallMicros());
+        var overlay = (Overlay) draft;
+        Changes changes = overlay.changes(key -> !StateKeys.isInternal(key));
+        Changes internal = overlay.changes(StateKeys::isInternal);
+        AppliedBlock.Outcome outcome = new AppliedBlock.Application(base, List.of(changes, internal)).run(roomy);
+        byte[] log = shown.toBytes();
+        var header = new Header(
+                Header.FORMAT,
+                height(),
+                term,
+                stamp,
+                regime,
+                tally,
+                previous.digest(),
+                Block.effectsHash(log, internal),
+                changes.hash(),
+                outcome.state().rootHash());
+        return new Finished(new Block(header, log, internal, changes), outcome);
+    }
+
+    /** Ends a block of format 1, whose log entry is {@code payload}. */
+    Finished finishOld(byte[] payload) {
+        Tally tally = close(payload.length == 0 ? previous.header().tally().wallMicros() : opening.wallMicros());
+        var tree = (Draft) draft;
+        var outcome = new AppliedBlock.Outcome(tree.commit(), tree.copiedBytes());
         MessageDigest contents = Sha256.create();
         contents.update(new Encoder().varint(payload.length).toBytes());
         contents.update(payload);
-        long wallMicros = payload.length == 0 ? previous.header().tally().wallMicros() : block.wallMicros();
-        Tally tally = new Tally(wallMicros, runningMicros, keyBytes, ids);
-        Header header = draft instanceof Overlay
-                ? new Header(
-                        Header.FORMAT,
-                        height(),
-                        term,
-                        stamp,
-                        previous.header().regime(),
-                        tally,
-                        previous.digest(),
-                        contents.digest(results),
-                        changes.hash(),
-                        state.rootHash())
-                : Header.ofCommands(
-                        height(), term, stamp, tally, previous.digest(), contents.digest(results), state.rootHash());
-        return new Finished(
-                new AppliedBlock(header, header.digest(), state, changes, copiedBytes),
-                new Recorded(height(), stamp, updates == 0 ? results : payload, results, catalog),
-                payload.length,
-                writtenBytes);
+        Header header = Header.ofCommands(
+                height(),
+                term,
+                stamp,
+                tally,
+                previous.digest(),
+                contents.digest(effects.toBytes()),
+                outcome.state().rootHash());
+        return new Finished(new Block(header, shown.toBytes(), Changes.NONE, Changes.NONE), outcome);
     }
 
-    /** An applied block, what the log shows of it, and how much it adds to the case for a checkpoint. */
-    public record Finished(AppliedBlock applied, Recorded recorded, long loggedBytes, long writtenBytes) {}
-
-    private @Nullable Execution replay(Item.Update item) {
-        if (item.inputs().failure() != null) {
-            return null;
+    /** A block that has run, and the state that it left. */
+    public record Finished(Block block, AppliedBlock.Outcome outcome, AppliedBlock applied) {
+        public Finished(Block block, AppliedBlock.Outcome outcome) {
+            this(block, outcome, AppliedBlock.of(block.header(), block.changes(), block.internal(), outcome));
         }
-        Iterator<Result> answers = item.inputs().answers().iterator();
-        try {
-            return execute(
-                    Task.of(item, catalog, REPLAY_LIMITS),
-                    item.inputs().time(),
-                    question -> answers.hasNext() ? answers.next() : null,
-                    REPLAY_LIMITS);
-        } catch (Refusal e) {
-            return null;
+    }
+
+    private Tally close(long wallMicros) {
+        keyBytes -= Receipt.forget(draft, expiredUpTo(), runningMicros - opening.keyLifeMicros());
+        if (oldestLeap != null && oldestLeap.untilRunningMicros() <= runningMicros) {
+            oldestLeap.forget(draft);
+        }
+        return new Tally(wallMicros, runningMicros, keyBytes, ids);
+    }
+
+    private final class RecordedRows implements WritableRows {
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return draft.get(key);
+        }
+
+        @Override
+        public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes, boolean backward) {
+            return draft.scan(from, to, limit, maxBytes, backward);
+        }
+
+        @Override
+        public void put(byte[] key, byte[] value) {
+            addedBytes += key.length + value.length;
+            apply(new Item.Write(key, value));
+        }
+
+        @Override
+        public void delete(byte[] key) {
+            apply(new Item.Write(key, null));
         }
     }
 
     private void take(Transaction transaction, List<Effect.Sent> sent) {
         transaction.applyTo(draft);
         transaction.postings().forEach(posting -> post(posting, sent));
-        writtenBytes += transaction.bytes();
+
         addedBytes += transaction.addedBytes();
         ids = transaction.ids();
     }

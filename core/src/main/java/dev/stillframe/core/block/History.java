@@ -1,22 +1,33 @@
 package dev.stillframe.core.block;
 
+import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.wire.Encoder;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** The recent blocks that {@code stillframe log} can show, bounded in time and in bytes. */
 public final class History {
     private static final long KEPT_MICROS = 600_000_000;
 
     private final Settings settings;
+    private final Code code;
     private final ArrayDeque<Recorded> blocks = new ArrayDeque<>();
     private long bytes;
     private long lastUpdateHeight;
 
-    public History(Settings settings, long baseHeight) {
+    /** Finds the code that a deployment's row names, or gives null while that is being loaded. */
+    @FunctionalInterface
+    public interface Code {
+        @Nullable
+        Catalog of(byte @Nullable [] deployment);
+    }
+
+    public History(Settings settings, Code code, long baseHeight) {
         this.settings = settings;
+        this.code = code;
         this.lastUpdateHeight = baseHeight;
     }
 
@@ -67,7 +78,11 @@ public final class History {
             if (block.height() > upToHeight || lines.size() >= maxBytes) {
                 break;
             }
-            lines.raw(block.toJson(settings.limits())).u8('\n');
+            Catalog catalog = block.hasUpdates() ? code.of(block.deployment()) : Catalog.EMPTY;
+            if (catalog == null) {
+                break;
+            }
+            lines.raw(block.toJson(catalog, settings.limits())).u8('\n');
         }
         return lines.toBytes();
     }

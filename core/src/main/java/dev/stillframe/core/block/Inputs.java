@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param time what the update is told the time is
  * @param reads where its reads ran, if it made any
  * @param answers their answers, in the order in which it asks
- * @param failure how it failed on the leader. It is then not run again, as it changes nothing
+ * @param failure how it failed on the leader. It then changes nothing
  */
 public record Inputs(
         long time,
@@ -23,6 +23,11 @@ public record Inputs(
     static Inputs read(Decoder in) {
         return new Inputs(
                 in.varint(), ReadFrame.readOptional(in), in.list(Result::read), in.bool() ? Failure.read(in) : null);
+    }
+
+    /** What the log shows of these. */
+    Inputs shown() {
+        return new Inputs(time, reads, List.of(), null);
     }
 
     void write(Encoder out) {

@@ -2,25 +2,51 @@ package dev.stillframe.core.block;
 
 import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.catalog.Release;
+import dev.stillframe.core.ledger.Regime;
 import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Message;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.work.Subject;
 import org.jspecify.annotations.Nullable;
 
-/** One thing that a block does. */
+/** One of a block's {@link Commands}. */
 public sealed interface Item {
     /** An item that runs a method of a service. */
     sealed interface Update extends Item {
         Inputs inputs();
+
+        Subject subject();
+
+        Update with(Inputs other);
     }
 
     /** A client's update. */
     record Call(String shard, String method, byte[] argument, String caller, Identity identity, Inputs inputs)
-            implements Update {}
+            implements Update {
+        @Override
+        public Subject subject() {
+            return new Subject(shard, method, argument);
+        }
+
+        @Override
+        public Update with(Inputs other) {
+            return new Call(shard, method, argument, caller, identity, other);
+        }
+    }
 
     /** The handling of the next message of a channel. */
-    record Delivery(Message message, Inputs inputs) implements Update {}
+    record Delivery(Message message, Inputs inputs) implements Update {
+        @Override
+        public Subject subject() {
+            return Task.subjectOf(message);
+        }
+
+        @Override
+        public Update with(Inputs other) {
+            return new Delivery(message, other);
+        }
+    }
 
     /** Forgets sent messages that have arrived. */
     record Prune(Channel channel, long upTo) implements Item {}
@@ -49,8 +75,14 @@ public sealed interface Item {
     /** Sets one of the platform's own rows, or deletes it. */
     record Write(byte[] key, byte @Nullable [] value) implements Item {}
 
+    /** Makes sure that the group hands out no id up to a number again. */
+    record RaiseIds(long ids) implements Item {}
+
+    /** Changes the regime, from this block on. */
+    record Enter(Regime regime) implements Item {}
+
     static Item read(Decoder in) {
-        return switch (in.below(10)) {
+        return switch (in.below(12)) {
             case 0 -> new Call(in.string(), in.string(), in.bytes(), in.string(), Identity.read(in), Inputs.read(in));
             case 1 -> new Delivery(Message.read(in), Inputs.read(in));
             case 2 -> new Prune(Channel.read(in), in.varint());
@@ -60,6 +92,8 @@ public sealed interface Item {
             case 6 -> new Grace(in.varint());
             case 7 -> new Leave(Leftovers.read(in));
             case 9 -> new Write(in.bytes(), in.optionalBytes());
+            case 10 -> new RaiseIds(in.varint());
+            case 11 -> new Enter(Regime.read(in));
             default -> new Purge(in.i64(), in.below(Integer.MAX_VALUE));
         };
     }
@@ -84,6 +118,8 @@ public sealed interface Item {
             case Grace grace -> out.u8(6).varint(grace.micros());
             case Leave leave -> leave.leftovers().write(out.u8(7));
             case Write write -> out.u8(9).bytes(write.key()).optionalBytes(write.value());
+            case RaiseIds raise -> out.u8(10).varint(raise.ids());
+            case Enter enter -> enter.regime().write(out.u8(11));
             case Purge purge -> out.u8(8).i64(purge.prefix()).varint(purge.rows());
         }
         if (item instanceof Update update) {

@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The frame at which an update's reads ran, and the heights that they used. */
 public record ReadFrame(long frame, Heights heights) {
-    static @Nullable ReadFrame readOptional(Decoder in) {
+    public static @Nullable ReadFrame readOptional(Decoder in) {
         return in.bool() ? new ReadFrame(in.i64(), Heights.read(in)) : null;
     }
 
-    static void writeOptional(@Nullable ReadFrame reads, Encoder out) {
+    public static void writeOptional(@Nullable ReadFrame reads, Encoder out) {
         out.bool(reads != null);
         if (reads != null) {
             reads.heights.write(out.i64(reads.frame));

@@ -8,6 +8,7 @@ import dev.stillframe.core.call.Json;
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.call.Result;
 import dev.stillframe.core.catalog.Catalog;
+import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.codec.Codec;
@@ -21,31 +22,51 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** What {@code stillframe log} shows of a block. It stays encoded until somebody asks. */
-public record Recorded(long height, long stamp, byte[] payload, byte[] effects, Catalog catalog) {
+/**
+ * What {@code stillframe log} shows of a block. It stays encoded until somebody asks.
+ *
+ * @param updates the {@link Block#updates}
+ * @param deployment the row that names the code which ran them
+ */
+public record Recorded(long height, long stamp, byte[] updates, byte @Nullable [] deployment) {
     private record Line(int index, Item.Update item, Effect effect) {}
 
     private record Target(String shard, String method) {}
 
     public boolean hasUpdates() {
-        return effects.length > 0;
+        return updates.length > 0;
     }
 
     public long bytes() {
-        return 96L + HeapBytes.of(payload.length) + HeapBytes.of(effects.length);
+        return 96L + HeapBytes.of(updates.length);
     }
 
-    public byte[] toJson(Limits limits) {
+    /** The releases whose jars it stored. */
+    public List<Release> installs() {
+        List<Release> releases = new ArrayList<>();
+        parse(releases::add);
+        return releases;
+    }
+
+    private List<Line> parse(Consumer<Release> installed) {
         List<Line> lines = new ArrayList<>();
-        Decoder results = new Decoder(effects);
-        for (Item item : Block.parse(payload).items()) {
+        for (Decoder in = new Decoder(updates); in.remaining() > 0; ) {
+            Item item = Item.read(in);
             if (item instanceof Item.Update update) {
-                lines.add(new Line(lines.size(), update, Effect.read(results)));
+                lines.add(new Line(lines.size(), update, Effect.read(in)));
+            } else if (item instanceof Item.Install install) {
+                installed.accept(install.release());
             }
         }
+        return lines;
+    }
+
+    byte[] toJson(Catalog catalog, Limits limits) {
+        List<Line> lines = parse(_ -> {});
         Values values = new Values(catalog, limits);
         return Json.object(out -> {
             out.writeNumberField("height", height);

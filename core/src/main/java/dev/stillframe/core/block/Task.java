@@ -14,6 +14,8 @@ import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.message.Letter;
 import dev.stillframe.core.message.Message;
 import dev.stillframe.core.run.Arguments;
+import dev.stillframe.core.work.Subject;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +23,53 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outcome what a callback is told
  * @param forClient whether its result is wanted as JSON
+ * @param shardKeyHash what the rows that it writes are marked with
  */
 public record Task(
-        Invocation invocation, Caller caller, @Nullable Outcome<?> outcome, boolean forClient) {
-    /** Makes a task from the code that a block runs. */
-    @FunctionalInterface
+        Invocation invocation,
+        Caller caller,
+        @Nullable Outcome<?> outcome,
+        boolean forClient,
+        OptionalLong shardKeyHash) {
+    /** Makes a task from the code that a block runs. That runs the constructors of its records. */
     public interface Maker {
-        Task make(Catalog catalog) throws Refusal;
+        Subject subject();
+
+        Task make(Catalog catalog, Limits limits) throws Refusal;
+    }
+
+    private record CallMaker(Subject subject, String caller) implements Maker {
+        @Override
+        public Task make(Catalog catalog, Limits limits) throws Refusal {
+            return of(subject.shard(), subject.method(), subject.argument(), caller, catalog, limits);
+        }
+    }
+
+    private record MessageMaker(Message message) implements Maker {
+        @Override
+        public Subject subject() {
+            return subjectOf(message);
+        }
+
+        @Override
+        public Task make(Catalog catalog, Limits limits) throws Refusal {
+            return of(message, catalog, limits);
+        }
+    }
+
+    public static Maker makerOf(Subject call, String caller) {
+        return new CallMaker(call, caller);
+    }
+
+    public static Maker makerOf(Message message) {
+        return new MessageMaker(message);
+    }
+
+    static Subject subjectOf(Message message) {
+        return new Subject(
+                message.channel().to(),
+                message.letter().method(),
+                message.letter().argument());
     }
 
     static Task of(Item.Update item, Catalog catalog, Limits limits) throws Refusal {
@@ -38,7 +80,7 @@ public record Task(
     }
 
     /** A client's update. Each run decodes the argument anew, as every replica will. */
-    public static Task of(
+    private static Task of(
             String shardName, String methodName, byte[] argument, String caller, Catalog catalog, Limits limits)
             throws Refusal {
         Shard shard = catalog.shard(shardName);
@@ -47,14 +89,10 @@ public record Task(
                 shard,
                 limits,
                 Code.BAD_REQUEST,
-                () -> new Task(
-                        new Invocation(shard, method, method.argument().fromBytes(argument)),
-                        new Caller.Outside(caller),
-                        null,
-                        true));
+                () -> decode(shard, method, argument, new Caller.Outside(caller), null));
     }
 
-    public static Task of(Message message, Catalog catalog, Limits limits) throws Refusal {
+    private static Task of(Message message, Catalog catalog, Limits limits) throws Refusal {
         Letter letter = message.letter();
         Shard shard = catalog.shard(message.channel().to());
         ServiceMethod method = shard.method(letter.method(), letter.kind());
@@ -62,11 +100,23 @@ public record Task(
                 shard,
                 limits,
                 Code.SERVICE_ERROR,
-                () -> new Task(
-                        new Invocation(shard, method, method.argument().fromBytes(letter.argument())),
+                () -> decode(
+                        shard,
+                        method,
+                        letter.argument(),
                         new Caller.Inside(letter.sender()),
-                        outcomeOf(letter.reply(), method),
-                        false));
+                        outcomeOf(letter.reply(), method)));
+    }
+
+    private static Task decode(
+            Shard shard, ServiceMethod method, byte[] encoded, Caller caller, @Nullable Outcome<?> outcome) {
+        Object argument = method.argument().fromBytes(encoded);
+        return new Task(
+                new Invocation(shard, method, argument),
+                caller,
+                outcome,
+                caller instanceof Caller.Outside,
+                method.shardKeyHash(argument));
     }
 
     @SuppressWarnings("NullAway") // A handler may return null.

@@ -1,5 +1,6 @@
 package dev.stillframe.core.block;
 
+import dev.stillframe.core.ledger.Overlay;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Letter;
@@ -12,8 +13,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** One run of an update: what it read, and the writes and messages that take effect together or not at all. */
@@ -27,6 +30,7 @@ public final class Transaction implements WritableRows {
     private final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
     private final List<Range> reads = new ArrayList<>();
     private final List<Posting> postings = new ArrayList<>();
+    private OptionalLong shardKeyHash = OptionalLong.empty();
     private int deletes;
     private long bytes;
     private long addedBytes;
@@ -149,10 +153,25 @@ public final class Transaction implements WritableRows {
         return ids;
     }
 
+    void addTo(CRC32C crc) {
+        writes.forEach((key, value) -> {
+            crc.update(key);
+            crc.update(value == DELETED ? 0 : 1);
+            crc.update(value);
+        });
+        postings.forEach(posting -> crc.update(posting.letter().argument()));
+    }
+
+    void keyedBy(OptionalLong hash) {
+        shardKeyHash = hash;
+    }
+
     void applyTo(WritableRows draft) {
         writes.forEach((key, value) -> {
             if (value == DELETED) {
                 draft.delete(key);
+            } else if (draft instanceof Overlay overlay) {
+                overlay.put(key, value, shardKeyHash);
             } else {
                 draft.put(key, value);
             }

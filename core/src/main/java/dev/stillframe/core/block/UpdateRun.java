@@ -58,6 +58,7 @@ final class UpdateRun extends Run implements Update {
         super(task.invocation().shard(), task.invocation().method());
         this.task = task;
         this.transaction = transaction;
+        transaction.keyedBy(task.shardKeyHash());
         this.answers = answers;
         this.time = time;
         this.topology = settings.topology();

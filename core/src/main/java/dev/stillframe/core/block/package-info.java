@@ -1,5 +1,5 @@
 /**
- * Blocks, and what applying one does. Everything here is a pure function of the previous state and the block's bytes:
- * no clock, no setting and no other group has a say, so every replica and every replay computes the same digest.
+ * Blocks. Running a block's commands is a pure function of them and the previous state: no clock, no setting and no other
+ * group has a say, so another replica can reproduce it. The log holds the outcome, which is applied without running anything.
  */
 package dev.stillframe.core.block;

@@ -47,7 +47,7 @@ public final class Catalogs {
     private volatile Catalog lastCatalog = Catalog.EMPTY;
 
     public Catalogs(Node node, Ledger ledger) {
-        this(node, key -> ledger.tip().state().get(key));
+        this(node, key -> ledger.newestState().get(key));
     }
 
     public Catalogs(Node node, NewestRows newest) {

@@ -1,8 +1,10 @@
 package dev.stillframe.core.catalog;
 
+import dev.stillframe.core.ledger.Changes;
 import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,6 +14,16 @@ import org.jspecify.annotations.Nullable;
 public record Deployment(List<Release> releases) {
     public static byte[] key() {
         return StateKeys.Space.DEPLOYMENT.key().toBytes();
+    }
+
+    /** Whether some changes touch this row or a jar. Those have the lowest keys of all. */
+    public static boolean mayChangeIn(Changes changes) {
+        Changes.Cursor first = changes.cursor();
+        return first.next()
+                && Arrays.compareUnsigned(
+                                first.key(),
+                                StateKeys.after(StateKeys.Space.JARS.key().toBytes()))
+                        < 0;
     }
 
     public static Deployment of(byte @Nullable [] row) {

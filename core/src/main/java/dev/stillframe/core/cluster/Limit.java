@@ -24,6 +24,8 @@ public enum Limit {
     IDEMPOTENCY_HEAP_PERCENT(10, "the share of the heap for idempotency keys"),
     STEPS(20_000_000, "counted steps of service code in one request"),
     ALLOCATION_BYTES(64 << 20, "counted allocation of service code in one request"),
+    UPDATE_CPU_MS(1_000, "processor time for one run of an update"),
+    REPRODUCE_ALL_MS(500, "how often every follower reproduces a block, and not just one; 0 for every block"),
     WRITES(100_000, "puts, deletes and messages of one update"),
     WRITE_HEAP_PERCENT(5, "the share of the heap that one update may write, if that is more than two values"),
     QUEUED_MESSAGES(10_000, "undelivered messages from one service to another"),

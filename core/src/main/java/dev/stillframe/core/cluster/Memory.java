@@ -41,6 +41,7 @@ public final class Memory {
     public enum Holder {
         CHAINS,
         READ_ARGUMENTS,
+        UNPARSED,
         SUBMISSIONS,
         EARLY_COMMANDS,
         JOBS,

@@ -87,10 +87,6 @@ final class Leadership implements Role {
                 && entries.bytesBetween(member.commitIndex, entries.lastIndex()) < member.budget.uncommittedBytes();
     }
 
-    void warnOfSilence() {
-        followers.forEach(Progress::warnOfSilence);
-    }
-
     /** Commits what a quorum holds, which need not include this replica: its own disk holds nobody up. */
     void commit() {
         commitIfHeld(member.log.durableIndex());

@@ -41,7 +41,7 @@ sealed interface Message {
      * @param round rises whenever the leader changes its mind about this follower, which dates the replies
      * @param welcome the nonce of the follower if it has now joined, or else zero
      * @param compacted the leader holds nothing before this slice
-     * @param patienceMicros how long a large entry or long work that comes next may keep the leader silent
+     * @param patienceMicros how long a large entry that comes next may keep the leader silent
      */
     record Append(
             long term, long round, long commitIndex, long welcome, boolean compacted, int patienceMicros, Slice slice)

@@ -144,13 +144,6 @@ final class Progress {
         return hasEntriesToSend() ? now : heartbeatMicros();
     }
 
-    void warnOfSilence() {
-        skipCompacted();
-        askForPatience(Timing.LONG_WORK_MICROS);
-        // The next turn's heartbeat takes the warning back.
-        sentMicros = -Timing.IDLE_HEARTBEAT_MICROS;
-    }
-
     boolean isHeartbeatDue() {
         return member.nowMicros() >= heartbeatMicros();
     }

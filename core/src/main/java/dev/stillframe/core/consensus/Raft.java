@@ -171,17 +171,6 @@ public final class Raft {
         member.log.compact(Math.min(index, member.commitIndex), member.budget.tailBytes());
     }
 
-    /**
-     * If it leads, asks its followers to bear with a long silence, which its next turn ends. The warning must leave
-     * before the silence begins. A link that closes still starts an election at once.
-     */
-    public void warnOfSilence() {
-        if (election.role() instanceof Leadership leadership) {
-            member.readClock();
-            leadership.warnOfSilence();
-        }
-    }
-
     /** For a while, declines to be handed the lead, unless no other replica can take it. */
     public void decline() {
         member.becomeReluctant();

@@ -46,9 +46,6 @@ final class Timing {
     /** How long an operator's override waits for a majority. */
     static final long OVERRIDE_MICROS = 10_000_000;
 
-    /** What a leader asks for before long work, and allows its followers for repeating it. */
-    static final int LONG_WORK_MICROS = 3_000_000;
-
     /** The slowest network that a large entry is expected to cross: 40 MB a second, shared by all followers. */
     static final long BYTES_PER_MICRO = 40;
 

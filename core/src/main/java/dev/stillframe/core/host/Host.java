@@ -41,6 +41,21 @@ public interface Host {
         return bulkWorker();
     }
 
+    /** For updates, and whatever else may run service code. Its jobs are given one at a time. */
+    default Worker serviceWorker() {
+        return bulkWorker();
+    }
+
+    /** The processor time that the service worker's thread has used. */
+    default long serviceCpuMicros() {
+        return 0;
+    }
+
+    /** Gives up the service worker's job, whose callback is then never called. The next job gets a new thread. */
+    default void abandonServiceWorker() {
+        throw new UnsupportedOperationException("no job takes any time here");
+    }
+
     default ServiceLog serviceLog() {
         return ServiceLog.STANDARD;
     }

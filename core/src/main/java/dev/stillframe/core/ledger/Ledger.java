@@ -2,6 +2,7 @@ package dev.stillframe.core.ledger;
 
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Settings;
+import dev.stillframe.core.state.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,12 @@ public final class Ledger {
     private final long windowBytes;
     private final List<AppliedBlock> blocks = new ArrayList<>();
     private AppliedBlock certified;
+
+    /** The newest height whose state has been worked out. The oldest height has its state too. */
+    private AppliedBlock applied;
+
+    private long unappliedBytes;
+    private boolean damaged;
     private long retainedBytes;
     private long replacedAt;
 
@@ -27,6 +34,7 @@ public final class Ledger {
         this.windowMicros = settings.limits().micros(Limit.SNAPSHOT_WINDOW_MS);
         this.windowBytes = settings.heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT);
         this.certified = base;
+        this.applied = base;
         blocks.add(base);
     }
 
@@ -40,6 +48,24 @@ public final class Ledger {
 
     public AppliedBlock tip() {
         return blocks.getLast();
+    }
+
+    /** The newest state that costs nothing. It may be a second behind the tip's, but has the same deployment and jars. */
+    public Snapshot newestState() {
+        return applied.state();
+    }
+
+    public long unappliedHeights() {
+        return tip().height() - applied.height();
+    }
+
+    public long unappliedBytes() {
+        return unappliedBytes;
+    }
+
+    /** Whether applying the log has led to another root than the log's own, since the last {@link #reset}. */
+    public boolean isDamaged() {
+        return damaged;
     }
 
     public long retainedBytes() {
@@ -88,6 +114,13 @@ public final class Ledger {
         }
         blocks.add(block);
         retainedBytes += block.copiedBytes();
+        block.ledger = this;
+        if (block.hasState()) {
+            applied = block;
+            unappliedBytes = 0;
+        } else {
+            unappliedBytes += block.changedBytes();
+        }
         if (retainedBytes > 2 * windowBytes) {
             dropOldest(block.height(), Long.MIN_VALUE);
         }
@@ -105,8 +138,10 @@ public final class Ledger {
             reset(certified);
         }
         while (tip().height() >= height) {
+            tip().ledger = null;
             retainedBytes -= blocks.removeLast().copiedBytes();
         }
+        findApplied();
     }
 
     /** Does nothing for a height that has left the window. A later one will cover it. */
@@ -119,11 +154,36 @@ public final class Ledger {
 
     /** Starts again from a certified state that came from a peer. */
     public void reset(AppliedBlock base) {
+        blocks.forEach(block -> block.ledger = null);
         blocks.clear();
         blocks.add(base);
+        applied = base;
+        unappliedBytes = 0;
+        damaged = !base.isSound();
         certified = base;
         retainedBytes = 0;
         replacedAt = Math.max(replacedAt, base.stamp());
+    }
+
+    /** Hears that the state of a height in the window has been worked out. */
+    void applied(AppliedBlock block, long copiedBytes) {
+        retainedBytes += copiedBytes;
+        damaged |= !block.isSound();
+        if (block.height() > applied.height()) {
+            findApplied();
+        }
+    }
+
+    private void findApplied() {
+        unappliedBytes = 0;
+        for (AppliedBlock block : blocks.reversed()) {
+            if (block.hasState()) {
+                applied = block;
+                return;
+            }
+            unappliedBytes += block.changedBytes();
+        }
+        throw new IllegalStateException("the oldest height has no state");
     }
 
     /** Drops heights below one, while they take too many bytes or serve no frame from {@code oldestFrame} on. */
@@ -132,6 +192,10 @@ public final class Ledger {
         while (blocks.get(dropped).height() < below
                 && (retainedBytes > windowBytes || blocks.get(dropped + 1).stamp() < oldestFrame)) {
             retainedBytes -= blocks.get(++dropped).copiedBytes();
+        }
+        // Later states are worked out from the oldest.
+        while (!blocks.get(dropped).hasState()) {
+            retainedBytes += blocks.get(dropped--).copiedBytes();
         }
         blocks.subList(0, dropped).clear();
     }

@@ -13,11 +13,11 @@ public record Regime(long version, long epoch) {
     /** Also that of every header of format 1. */
     public static final Regime FIRST = new Regime(1, 0);
 
-    static Regime read(Decoder in) {
+    public static Regime read(Decoder in) {
         return new Regime(in.varint(), in.varint());
     }
 
-    Encoder write(Encoder out) {
+    public Encoder write(Encoder out) {
         return out.varint(version).varint(epoch);
     }
 }

@@ -52,7 +52,11 @@ public final class StateKeys {
             Space.CHANNELS,
             Space.OUTGOING,
             Space.RECEIVED,
-            Space.LEAPS);
+            Space.LEAPS,
+            Space.FAILED,
+            Space.FAILED_TOTALS,
+            Space.TIMERS,
+            Space.TIMER_IDS);
 
     private static final Space[] SPACES = Space.values();
 

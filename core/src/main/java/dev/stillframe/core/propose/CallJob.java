@@ -7,20 +7,18 @@ import dev.stillframe.core.block.Task;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.call.Heights;
-import dev.stillframe.core.call.Json;
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.call.Request;
+import dev.stillframe.core.call.Response;
 import dev.stillframe.core.call.Result;
-import dev.stillframe.core.catalog.Invocation;
+import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.node.Node;
-import dev.stillframe.core.run.Arguments;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.submit.Command;
+import dev.stillframe.core.submit.Parsed;
+import dev.stillframe.core.submit.Settled;
 import dev.stillframe.core.wire.HeapBytes;
-import dev.stillframe.core.wire.Sha256;
-import java.nio.charset.StandardCharsets;
+import dev.stillframe.core.work.Subject;
 import org.jspecify.annotations.Nullable;
 
 /** A client's update, from its arrival at the leader until it is in a block or refused. */
@@ -29,15 +27,23 @@ final class CallJob implements Job {
     private final Node node;
     private final Ticket ticket;
     private final Request request;
+    private final boolean mayHaveRun;
     private final Trial trial;
-    private byte @Nullable [] argument;
+    private @Nullable Parsed parsed;
 
-    CallJob(Leading leading, Ticket ticket, Request request) {
+    CallJob(Leading leading, Ticket ticket, Command.Call call) {
         this.leading = leading;
         this.node = leading.node();
         this.ticket = ticket;
-        this.request = request;
+        this.request = call.request();
+        this.parsed = call.parsed();
+        this.mayHaveRun = leading.replies().mayHaveRun(ticket);
         this.trial = new Trial(leading, ticket.forward().after(), ticket.deadlineAt());
+    }
+
+    @Override
+    public boolean runsServiceCode() {
+        return true;
     }
 
     @Override
@@ -55,7 +61,7 @@ final class CallJob implements Job {
         try {
             return advance(cut);
         } catch (Refusal e) {
-            leading.replies().refuse(ticket, e.failure());
+            cut.refuse(ticket, e.failure());
             return true;
         }
     }
@@ -65,12 +71,9 @@ final class CallJob implements Job {
         String key = request.idempotencyKey();
         Receipt receipt = findReceipt(cut);
         if (receipt != null) {
-            replay(cut, receipt);
-            return true;
+            return replay(cut, receipt);
         }
-        if (key == null
-                && ticket.attempt().expires() <= cut.run().expiredUpTo()
-                && leading.replies().mayHaveRun(ticket)) {
+        if (key == null && ticket.attempt().expires() <= cut.run().expiredUpTo() && mayHaveRun) {
             throw new Refusal(Replies.expired());
         }
         if (ticket.deadlineAt() <= node.now()) {
@@ -79,16 +82,20 @@ final class CallJob implements Job {
         if (key != null) {
             Room.checkKeys(node.settings(), cut);
         }
-        byte[] encoded = argument(cut);
-        Trial.Ready ready = trial.attempt(cut, taskMaker(encoded));
+        Parsed call = parse(cut);
+        if (call == null) {
+            return false;
+        }
+        Trial.Ready ready = trial.attempt(cut, makerOf(call));
 
         if (ready == null) {
             return false;
         }
         Room.check(leading, cut, ready, Room.Sender.CLIENT);
-        Item.Call call = new Item.Call(
-                request.service(), request.method(), encoded, request.caller(), identity(encoded), ready.inputs());
-        reply(cut.run().receiptOf(call, cut.add(call, ready.execution()).result()));
+        Identity identity = key == null ? ticket.attempt() : new Identity.Key(key, call.typed(), call.understood());
+        var item = new Item.Call(
+                request.service(), request.method(), call.argument(), request.caller(), identity, ready.inputs());
+        reply(cut, cut.run().receiptOf(item, cut.add(item, ready.execution()).result()));
         return true;
     }
 
@@ -98,20 +105,24 @@ final class CallJob implements Job {
                 cut.run().state(), request.service(), key == null ? ticket.attempt() : new Identity.Key(key, 0, 0));
     }
 
-    private Task.Maker taskMaker(byte[] encoded) {
-        return catalog ->
-                Task.of(request.service(), request.method(), encoded, request.caller(), catalog, node.limits());
+    private Task.Maker makerOf(Parsed call) {
+        return Task.makerOf(new Subject(request.service(), request.method(), call.argument()), request.caller());
     }
 
-    private void replay(Cut cut, Receipt receipt) throws Refusal {
+    private boolean replay(Cut cut, Receipt receipt) throws Refusal {
         // An upgrade may change how one text is understood, and a client may type one value in several ways.
-        if (request.idempotencyKey() != null
-                && receipt.typed() != fingerprint(request.argument())
-                && receipt.understood() != fingerprint(argument(cut))) {
-            throw new Refusal(
-                    Code.BAD_REQUEST, "this idempotency key was used for another call of " + request.service());
+        if (request.idempotencyKey() != null && receipt.typed() != Parsed.typedHash(request)) {
+            Parsed call = parse(cut);
+            if (call == null) {
+                return false;
+            }
+            if (receipt.understood() != call.understood()) {
+                throw new Refusal(
+                        Code.BAD_REQUEST, "this idempotency key was used for another call of " + request.service());
+            }
         }
-        reply(receipt);
+        reply(cut, receipt);
+        return true;
     }
 
     private Refusal late() {
@@ -121,60 +132,29 @@ final class CallJob implements Job {
                 : new Refusal(Code.DEADLINE, call + " could not be committed by its deadline");
     }
 
-    private byte[] argument(Cut cut) throws Refusal {
-        if (argument == null) {
-            Invocation bound = Arguments.bind(request, cut.run().catalog(), node.limits(), node.group());
-            if (bound.shard().group() != node.group()) {
-                throw new Refusal(
-                        Code.UNAVAILABLE, request.service() + " is not in " + Topology.groupName(node.group()));
+    /** The call as this block's code understands it, or null if it must wait. */
+    private @Nullable Parsed parse(Cut cut) throws Refusal {
+        Catalog catalog = cut.run().catalog();
+        if (parsed == null || !parsed.holdsFor(catalog)) {
+            Subject subject = Parsed.subjectOf(request);
+            if (!cut.admits(subject)) {
+                return null;
             }
-            argument = Arguments.convert(
-                    bound.shard(),
-                    node.limits(),
-                    Code.BAD_REQUEST,
-                    () -> bound.method().argument().toBytes(bound.argument()));
+            parsed = cut.guarded(subject, () -> Parsed.of(request, catalog, node.limits(), node.group()));
         }
-        return argument;
+        if (parsed.group() != node.group()) {
+            throw new Refusal(Code.UNAVAILABLE, request.service() + " is not in " + Topology.groupName(node.group()));
+        }
+        return parsed;
     }
 
-    private Identity identity(byte[] encoded) {
-        String key = request.idempotencyKey();
-        return key == null
-                ? ticket.attempt()
-                : new Identity.Key(key, fingerprint(request.argument()), fingerprint(encoded));
-    }
-
-    private long fingerprint(byte[] text) {
-        return new Decoder(Sha256.of(new Encoder()
-                        .string(request.caller())
-                        .string(request.method())
-                        .raw(text)
-                        .toBytes()))
-                .i64();
-    }
-
-    private void reply(Receipt receipt) {
-        Json.Writer position = out -> {
-            Heights heights = new Heights(0);
-            heights.add(node.group(), receipt.height());
-            leading.tokens().writeJson(heights, receipt.stamp(), out);
-            if (receipt.reads() != null) {
-                receipt.reads().writeJson(out);
-            }
+    private void reply(Cut cut, Receipt receipt) {
+        Response response = switch (receipt.result()) {
+            case Failure thrown -> thrown;
+            case Result.Value value -> new Answer(value.bytes());
         };
-        leading.seals().want(receipt.stamp());
-        leading.replies()
-                .hold(
-                        ticket,
-                        receipt.stamp(),
-                        switch (receipt.result()) {
-                            case Failure thrown -> thrown.at(position);
-                            case Result.Value value ->
-                                new Answer(Json.object(out -> {
-                                    out.writeFieldName("result");
-                                    out.writeRawValue(new String(value.bytes(), StandardCharsets.UTF_8));
-                                    position.write(out);
-                                }));
-                        });
+        var place = new Settled.Place(receipt.height(), receipt.reads());
+        cut.wantSeal(receipt.stamp());
+        cut.whenLogged(() -> leading.replies().hold(ticket, receipt.stamp(), response, place));
     }
 }

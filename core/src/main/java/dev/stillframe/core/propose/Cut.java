@@ -2,63 +2,90 @@ package dev.stillframe.core.propose;
 
 import dev.stillframe.core.block.Block;
 import dev.stillframe.core.block.BlockRun;
+import dev.stillframe.core.block.Commands;
 import dev.stillframe.core.block.Effect;
 import dev.stillframe.core.block.Execution;
 import dev.stillframe.core.block.Identity;
 import dev.stillframe.core.block.Item;
 import dev.stillframe.core.block.ReadFrame;
 import dev.stillframe.core.block.Transaction;
+import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.call.Refusal;
+import dev.stillframe.core.call.Response;
 import dev.stillframe.core.catalog.Catalog;
-import dev.stillframe.core.chain.Chain;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.ledger.AppliedBlock;
+import dev.stillframe.core.ledger.Header;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.node.Node;
-import dev.stillframe.core.state.Entry;
+import dev.stillframe.core.reproduce.Proposal;
+import dev.stillframe.core.run.Logged;
 import dev.stillframe.core.state.WritableRows;
-import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.work.Guard;
+import dev.stillframe.core.work.Subject;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The block that a leader is filling. */
+/** The block that a leader is filling, and all that is to follow from it. It is made on the replica's thread. */
 final class Cut {
     private static final int FULL_BYTES = 1 << 20;
     private static final long FULL_STEPS = 4_000_000;
-    private static final long FULL_ADDED_BYTES = 4 << 20;
-    private static final int FULL_ITEMS = 2000;
+    private static final long FULL_ADDED_BYTES = 1 << 20;
+    private static final int FULL_UPDATES = 2000;
 
     /** Steps say little of a cold or starved JVM, and every group waits for this one's seals. */
     private static final long FULL_MICROS = 15_000;
 
-    /** What an update that keeps losing has read. Younger updates that would change it wait. */
-    record Claim(List<Range> reads, long frame, Collection<Chain> awaited) {
-        boolean mayAwait(IntPredicate groups) {
-            return awaited.stream().anyMatch(chain -> chain.mayAwaitSilentGroup(groups));
-        }
-    }
+    /**
+     * What an update that keeps losing has read. Younger updates that would change it wait.
+     *
+     * @param awaited the groups that its reads may be waiting for
+     */
+    record Claim(List<Range> reads, long frame, BitSet awaited) {}
+
+    /** A finished block. {@code proposal} is null if there is nothing to reproduce, or nobody to do it. */
+    record Product(
+            BlockRun.Finished finished,
+            byte[] payload,
+            @Nullable Proposal proposal) {}
 
     private final Leading leading;
-    private final Block block;
+    private final Node node;
     private final BlockRun run;
-    private final Encoder items = new Encoder();
+    private final long previousStamp;
+
+    private final long[] seals;
     private final List<Claim> claims = new ArrayList<>();
-    private final long fullAt;
-    private int count;
+    private final List<Runnable> afterRun = new ArrayList<>();
+    private final List<Runnable> whenLogged = new ArrayList<>();
+    private final List<Runnable> whenDiscarded = new ArrayList<>();
+    private Guard guard = new Guard();
+    private long fullAt;
+    private long steps;
+    private int updates;
+    private long wantedSeal;
     private boolean wanted;
     private boolean closed;
+    private @Nullable Product product;
 
-    Cut(Leading leading, long stamp, Catalog catalog) {
-        Node node = leading.node();
+    Cut(Leading leading, AppliedBlock previous, long stamp, Catalog catalog) {
         this.leading = leading;
+        this.node = leading.node();
+        this.previousStamp = previous.stamp();
+
+        this.seals = new long[node.topology().groups()];
+        Arrays.setAll(seals, leading.seals()::of);
         this.fullAt = node.host().monotonicMicros() + FULL_MICROS;
         // A stamp is rounded down to its tick, which each restart by the wall clock would otherwise lose.
         long wallMicros = node.host().wallMicros() - (node.clock().now() - stamp);
-        this.block = new Block(stamp, wallMicros, node.limits().micros(Limit.IDEMPOTENCY_MS), List.of());
-        this.run = new BlockRun(node.settings(), leading.ledger().tip(), leading.term(), block, catalog);
+        var opening =
+                new Commands(Header.FORMAT, stamp, wallMicros, node.limits().micros(Limit.IDEMPOTENCY_MS), List.of());
+        this.run = new BlockRun(node.settings(), previous, leading.term(), opening, catalog);
         if (run.hasLeapt()) {
             add(new Item.Grace(longestAttemptMicros(node.limits())));
         }
@@ -68,37 +95,80 @@ final class Cut {
         return run;
     }
 
+    /** The state so far, for changing the platform's own rows. */
+    WritableRows writes() {
+        return run.state();
+    }
+
     long stamp() {
         return run.stamp();
     }
 
+    /** The newest stamp that a group was known to have sealed when this cut began. */
+    long sealOf(int group) {
+        return group < seals.length ? seals[group] : 0;
+    }
+
+    /** Begins, or goes on with, the part that runs on the service worker. */
+    void runUnder(Guard given) {
+        guard = given;
+        fullAt = node.host().monotonicMicros() + FULL_MICROS;
+    }
+
+    /** Runs service code. */
+    <T> T guarded(Subject subject, Guard.Work<T> work) throws Refusal {
+        return guard.run(subject, run.catalog(), work);
+    }
+
+    /**
+     * Whether a call may run now.
+     *
+     * @throws Refusal if it is in quarantine
+     */
+    boolean admits(Subject subject) throws Refusal {
+        return leading.quarantine().check(subject, run.catalog());
+    }
+
+    /** Counts a run, whether or not it takes effect. */
+    void count(Execution execution) {
+        steps += execution.steps();
+    }
+
     boolean isFull() {
         return closed
-                || leading.node().host().monotonicMicros() >= fullAt
-                || count >= FULL_ITEMS
-                || items.size() >= FULL_BYTES
-                || run.steps() >= FULL_STEPS
+                || node.host().monotonicMicros() >= fullAt
+                || updates >= FULL_UPDATES
+                || run.shownBytes() >= FULL_BYTES
+                || steps >= FULL_STEPS
                 || run.addedBytes() >= FULL_ADDED_BYTES;
     }
 
-    /** Whether anyone waits for this block. */
-    boolean isWanted() {
-        return wanted;
+    boolean isClosed() {
+        return closed;
     }
 
+    /** Says that somebody waits for this block. */
     void want() {
         wanted = true;
     }
 
+    /** Says that somebody waits for every group to seal a frame. */
+    void wantSeal(long frame) {
+        wantedSeal = Math.max(wantedSeal, frame);
+    }
+
+    boolean isWanted() {
+        return wanted || wantedSeal > previousStamp;
+    }
+
     void add(Item item) {
-        record(item);
         run.apply(item);
         closed |= item instanceof Item.Activate;
     }
 
     /** Adds an update, given its last run, or null if it failed without one. */
     Effect add(Item.Update item, @Nullable Execution execution) {
-        record(item);
+        updates++;
         want();
         if (execution != null && item.inputs().failure() == null) {
             ReadFrame reads = item.inputs().reads();
@@ -109,36 +179,43 @@ final class Cut {
                             reads == null ? RecentWrites.NO_FRAME : reads.frame());
         }
         if (execution != null) {
-            execution.logged().writeTo(leading.node().host().serviceLog());
+            show(execution.logged());
         }
         Effect effect = run.commit(item, execution);
-        effect.sent().forEach(sent -> leading.courier().posted(sent.channel(), sent.sequence()));
+        effect.sent().forEach(sent -> whenLogged(() -> leading.courier().posted(sent.channel(), sent.sequence())));
         return effect;
     }
 
-    /** The state so far, for changing the platform's own rows. */
-    WritableRows writes() {
-        return new WritableRows() {
-            @Override
-            public byte @Nullable [] get(byte[] key) {
-                return run.state().get(key);
-            }
+    /** Writes the lines of an update's last run. */
+    void show(Logged lines) {
+        if (!lines.lines().isEmpty()) {
+            whenLogged(() -> lines.writeTo(node.host().serviceLog()));
+        }
+    }
 
-            @Override
-            public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes, boolean backward) {
-                return run.state().scan(from, to, limit, maxBytes, backward);
-            }
+    /** Replies once this block is in the log and every group has sealed it. */
+    void reply(Ticket ticket, Response response) {
+        want();
+        whenLogged(() -> leading.replies().hold(ticket, stamp(), response, null));
+    }
 
-            @Override
-            public void put(byte[] key, byte[] value) {
-                add(new Item.Write(key, value));
-            }
+    void refuse(Ticket ticket, Failure failure) {
+        whenLogged(() -> leading.replies().refuse(ticket, failure));
+    }
 
-            @Override
-            public void delete(byte[] key) {
-                add(new Item.Write(key, null));
-            }
-        };
+    /** Does something on the replica's thread as soon as the jobs have been attempted. It may use the jobs. */
+    void afterRun(Runnable action) {
+        afterRun.add(action);
+    }
+
+    /** Does something on the replica's thread once all that this cut saw and did is in the log. It must not use the jobs. */
+    void whenLogged(Runnable action) {
+        whenLogged.add(action);
+    }
+
+    /** Does something if this cut comes to nothing, in the reverse of the order given. It may use the jobs. */
+    void whenDiscarded(Runnable action) {
+        whenDiscarded.add(action);
     }
 
     void claim(Claim claim) {
@@ -154,21 +231,39 @@ final class Cut {
                                 && binds.test(claim));
     }
 
-    /** Adds what can wait for any block, and returns the log entry. */
-    byte[] finish() {
-        if (!closed) {
-            leading.courier().drainPrunable(stamp(), (channel, upTo) -> add(new Item.Prune(channel, upTo)));
-        }
-        return block.payloadWith(count, items);
+    /** Makes the block. A cut that nobody wants is left without one. */
+    void finish() {
+        BlockRun.Finished finished = run.finish();
+        byte[] payload = finished.block().toPayload();
+        // The window then shares the log's copy.
+        Block block = Block.parse(payload);
+        boolean checked = !block.isEmpty() && node.topology().voting() > 1;
+        product = new Product(
+                new BlockRun.Finished(block, finished.outcome()),
+                payload,
+                checked ? Proposal.of(block.header(), run.commands(), run.checks()) : null);
+    }
+
+    @Nullable
+    Product product() {
+        return product;
+    }
+
+    void ran() {
+        leading.seals().want(wanted ? stamp() : wantedSeal);
+        afterRun.forEach(Runnable::run);
+    }
+
+    void logged() {
+        whenLogged.forEach(Runnable::run);
+    }
+
+    void discarded() {
+        whenDiscarded.reversed().forEach(Runnable::run);
     }
 
     private static long longestAttemptMicros(Limits limits) {
         return Math.max(limits.micros(Limit.UPDATE_DEADLINE_MS), limits.micros(Limit.MAX_DEADLINE_MS))
                 + Identity.Attempt.SLACK_MICROS;
-    }
-
-    private void record(Item item) {
-        Item.write(item, items);
-        count++;
     }
 }

@@ -33,20 +33,20 @@ final class DeployJob implements Job {
     @Override
     public boolean attempt(Cut cut) {
         if (jar != null) {
-            cut.add(new Item.Install(release, jar));
+            byte[] installed = jar;
+            cut.add(new Item.Install(release, installed));
+            cut.whenDiscarded(() -> jar = installed);
             cut.want();
             jar = null;
             return false;
         }
         Placement placement = leading.catalogs().placement(release);
         if (ticket.deadlineAt() <= leading.node().now() || Jars.find(cut.run().state(), release) == null) {
-            leading.replies()
-                    .refuse(
-                            ticket,
-                            new Failure(
-                                    Code.UNAVAILABLE,
-                                    Topology.groupName(leading.node().group()) + " could not load "
-                                            + release.application()));
+            cut.refuse(
+                    ticket,
+                    new Failure(
+                            Code.UNAVAILABLE,
+                            Topology.groupName(leading.node().group()) + " could not load " + release.application()));
             return true;
         }
         if (placement == null || cut.stamp() <= ticket.forward().after()) {
@@ -54,19 +54,17 @@ final class DeployJob implements Job {
         }
         List<String> obstacles = Review.obstacles(cut.run().catalog(), cut.run().state(), placement, activating);
         if (!obstacles.isEmpty()) {
-            leading.replies()
-                    .refuse(
-                            ticket,
-                            new Failure(
-                                    Code.BAD_REQUEST,
-                                    release.application() + " cannot be deployed:\n" + String.join("\n", obstacles)));
+            cut.refuse(
+                    ticket,
+                    new Failure(
+                            Code.BAD_REQUEST,
+                            release.application() + " cannot be deployed:\n" + String.join("\n", obstacles)));
             return true;
         }
         if (activating) {
             activate(cut, placement);
         }
-        cut.want();
-        leading.replies().hold(ticket, cut.stamp(), new Answer(new byte[0]));
+        cut.reply(ticket, new Answer(new byte[0]));
         return true;
     }
 

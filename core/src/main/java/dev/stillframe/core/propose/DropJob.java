@@ -27,14 +27,13 @@ final class DropJob implements Job {
         Rows state = cut.run().state();
         if (!begun) {
             if (!Leftovers.of(state).has(name) && !leading.replies().mayHaveRun(ticket)) {
-                leading.replies()
-                        .refuse(
-                                ticket,
-                                new Failure(Code.NOT_FOUND, "no removed table or service named " + name + " is kept"));
+                cut.refuse(
+                        ticket, new Failure(Code.NOT_FOUND, "no removed table or service named " + name + " is kept"));
                 return true;
             }
             cut.add(new Item.Leave(Leftovers.of(state).drop(name)));
             begun = true;
+            cut.whenDiscarded(() -> begun = false);
         }
         cut.want();
         Leftovers leftovers = Leftovers.of(state);
@@ -43,7 +42,7 @@ final class DropJob implements Job {
                 .findFirst()
                 .orElse(null);
         if (table == null) {
-            leading.replies().hold(ticket, cut.stamp(), new Answer(new byte[0]));
+            cut.reply(ticket, new Answer(new byte[0]));
             return true;
         }
         cut.add(new Item.Purge(table.prefix(), ROWS_PER_BLOCK));

@@ -64,7 +64,7 @@ final class InboxJob implements Job {
     }
 
     static Task.Maker taskOf(Leading leading, Message message) {
-        return catalog -> Task.of(message, catalog, leading.node().limits());
+        return Task.makerOf(message);
     }
 
     Channel channel() {
@@ -105,6 +105,11 @@ final class InboxJob implements Job {
     }
 
     @Override
+    public boolean runsServiceCode() {
+        return true;
+    }
+
+    @Override
     public long frame() {
         return trial == null ? Long.MAX_VALUE : trial.frame();
     }
@@ -134,9 +139,17 @@ final class InboxJob implements Job {
             search = null;
             stuckSince = 0;
             node.counters().increment(Counter.MESSAGES_HANDLED);
-            leading.acknowledgements().handled(message, cut.stamp());
+            cut.whenLogged(() -> leading.acknowledgements().handled(message, cut.stamp()));
+            cut.whenDiscarded(() -> takeBack(message));
         }
         return next > Math.max(makesRoom, skippedUpTo);
+    }
+
+    private void takeBack(Message message) {
+        queued.put(message.sequence(), message);
+        trial = null;
+        cause = null;
+        search = null;
     }
 
     private boolean handle(Cut cut, Message message) {
@@ -216,9 +229,9 @@ final class InboxJob implements Job {
                         + failure.message().lines().findFirst().orElse(""));
             }
             node.counters().increment(Counter.MESSAGES_FAILED);
-            node.host()
+            cut.whenLogged(() -> node.host()
                     .serviceLog()
-                    .unheard(channel.to() + "." + message.letter().method(), failure);
+                    .unheard(channel.to() + "." + message.letter().method(), failure));
         }
         cut.add(delivery, execution);
         return true;

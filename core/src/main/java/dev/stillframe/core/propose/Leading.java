@@ -5,24 +5,27 @@ import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.frame.Hold;
 import dev.stillframe.core.frame.Seals;
-import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.message.Acknowledgements;
 import dev.stillframe.core.message.Courier;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.work.Quarantine;
+import java.util.Set;
 
-/** What the parts of one term's leader share. */
+/** What the parts of one term's leader share. {@code claimants} are the trials that claimed rows in the last cut. */
 record Leading(
         Node node,
         long term,
         Ledger ledger,
         Catalogs catalogs,
         Chains chains,
-        Tokens tokens,
+        Quarantine quarantine,
+        Turnstile turnstile,
+        Set<Trial> claimants,
         Seals seals,
         Hold hold,
         Frames frames,
-        LongRuns longRuns,
+
         Courier courier,
         Acknowledgements acknowledgements,
         RecentWrites recentWrites,

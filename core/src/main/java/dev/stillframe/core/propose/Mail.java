@@ -53,14 +53,16 @@ public final class Mail {
     /** Sends a letter on the platform's own behalf. */
     static void post(Leading leading, Cut cut, Channel channel, int toGroup, Letter letter) {
         cut.want();
-        leading.courier()
-                .posted(
-                        channel,
-                        channel.post(
-                                cut.writes(), letter, toGroup, leading.node().group(), cut.stamp()));
+        long sequence =
+                channel.post(cut.writes(), letter, toGroup, leading.node().group(), cut.stamp());
+        cut.whenLogged(() -> leading.courier().posted(channel, sequence));
     }
 
     public void receive(Deliver deliver) {
+        leading.turnstile().pass(() -> take(deliver));
+    }
+
+    private void take(Deliver deliver) {
         for (byte[] encoded : deliver.messages()) {
             Message message = Message.read(new Decoder(encoded));
             if (message.sequence() <= message.channel().received(ledger.tip().state())) {
@@ -179,8 +181,7 @@ public final class Mail {
 
     private Job answering(Ticket ticket, Function<Cut, Answer> answer) {
         return cut -> {
-            cut.want();
-            leading.replies().hold(ticket, cut.stamp(), answer.apply(cut));
+            cut.reply(ticket, answer.apply(cut));
             return true;
         };
     }

@@ -1,6 +1,7 @@
 package dev.stillframe.core.propose;
 
 import dev.stillframe.core.block.BlockRun;
+import dev.stillframe.core.block.Item;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.catalog.Catalog;
@@ -13,20 +14,23 @@ import dev.stillframe.core.frame.Hold;
 import dev.stillframe.core.frame.Horizon;
 import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.frame.Seals;
-import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.link.Route;
 import dev.stillframe.core.message.Acknowledgements;
+import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Courier;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.reproduce.Finding;
 import dev.stillframe.core.submit.Command;
 import dev.stillframe.core.submit.Forward;
-import java.util.ArrayList;
-import java.util.List;
+import dev.stillframe.core.work.Guard;
+import dev.stillframe.core.work.ServiceJobs;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -39,31 +43,58 @@ public final class Proposer {
     /** When its last block had no room for this many, a saturated leader refuses updates, which would only grow late. */
     private static final int MOST_LEFT_OVER = 1_000;
 
+    private static final long OVERRUN_MICROS = 300_000;
+
     /** Blocks that may await their certificates. Beyond that, updates gather into a larger one. */
-    private static final int MOST_UNCERTIFIED = 16;
+    private static final int MOST_UNCERTIFIED = 24;
 
     private final Node node;
     private final Ledger ledger;
     private final Raft raft;
     private final Leading leading;
     private final Hold hold;
-    private final Consumer<BlockRun.Finished> proposed;
+    private final ServiceJobs worker;
+    private final Turnstile turnstile = new Turnstile();
+    private final Pipeline pipeline;
     private final Mail mail;
-    private List<Job> jobs = new ArrayList<>();
-    private int leftOver;
+    private final JobQueue chores = new JobQueue(this::ended);
+    private final JobQueue updates = new JobQueue(this::ended);
+
+    /** What the next block may forget of each channel. */
+    private Map<Channel, Long> prunes = new LinkedHashMap<>();
+
+    /** Since when each block has had no room for {@link #MOST_LEFT_OVER} updates, or 0. */
+    private long overrunSince;
+
+    private long lastStamp;
+    private boolean abdicated;
     private long offeredTick;
     private boolean news;
 
     /** What a leader needs from the rest of its replica. */
     public record Parts(
-            Node node, Ledger ledger, Raft raft, Catalogs catalogs, Chains chains, Tokens tokens, Leaders leaders) {}
+            Node node,
+            Ledger ledger,
+            Raft raft,
+            Catalogs catalogs,
+            Chains chains,
+            ServiceJobs worker,
+            Leaders leaders) {}
 
-    /** {@code proposed} takes each block once it is in the log. */
-    public Proposer(Parts parts, Horizon horizon, Frames frames, Consumer<BlockRun.Finished> proposed) {
+    /** What a leader tells the rest of its replica. */
+    public interface Events {
+        /** A block is in the log, and must be added to the ledger. */
+        void logged(BlockRun.Finished block, long payloadBytes);
+
+        /** Other replicas agree that this one computes wrongly. */
+        void outvoted();
+    }
+
+    public Proposer(Parts parts, Horizon horizon, Frames frames, Events events) {
         this.node = parts.node();
         this.ledger = parts.ledger();
         this.raft = parts.raft();
-        this.proposed = proposed;
+        this.worker = parts.worker();
         Seals seals = new Seals(node, horizon, ledger.certified().stamp());
         this.hold = seals.hold();
         this.leading = new Leading(
@@ -72,20 +103,19 @@ public final class Proposer {
                 ledger,
                 parts.catalogs(),
                 parts.chains(),
-                parts.tokens(),
+                worker.quarantine(),
+                turnstile,
+                new LinkedHashSet<>(),
                 seals,
                 hold,
                 frames,
-                new LongRuns(node, raft),
                 new Courier(node, ledger, parts.leaders()),
                 new Acknowledgements(node, parts.leaders()),
                 new RecentWrites(),
                 new Backlog(node.settings(), node.memory()),
                 new Replies(node, parts.leaders(), raft.term()));
-        this.mail = new Mail(leading, parts.leaders(), job -> {
-            news = true;
-            jobs.add(job);
-        });
+        this.pipeline = new Pipeline(leading, raft, events);
+        this.mail = new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(job)));
     }
 
     public Replies replies() {
@@ -100,37 +130,39 @@ public final class Proposer {
         Ticket ticket =
                 new Ticket(forward, route, node.now() + Math.clamp(forward.allowedMicros(), 0, Integer.MAX_VALUE));
         long bytes = forward.command() instanceof Command.Call call ? call.bytes() : 0;
-        if (jobs.size() >= MOST_JOBS
+        if (jobCount() >= MOST_JOBS
                 || !leading.backlog().hasRoom(0, bytes)
                 || !leading.replies().take(ticket)) {
             // When full it says nothing, as it cannot refuse before it has looked for a receipt. The sender tries
             // again.
             return;
         }
-        if (leftOver >= MOST_LEFT_OVER
-                && node.load().isSaturated()
+        if (overrunSince != 0
+                && (node.load().isSaturated() || node.now() - overrunSince >= OVERRUN_MICROS)
                 && forward.command() instanceof Command.Call
                 && !leading.replies().mayHaveRun(ticket)) {
             leading.replies()
                     .refuse(ticket, new Failure(Code.OVERLOADED, "the leader has more updates than it can run"));
             return;
         }
-        news = true;
         leading.backlog().add(bytes);
-        jobs.add(
-                switch (forward.command()) {
-                    case Command.Call call -> new CallJob(leading, ticket, call.request());
-                    case Command.Install install -> new DeployJob(leading, ticket, install.release(), install.jar());
-                    case Command.Activate activate -> new DeployJob(leading, ticket, activate.release(), null);
-                    case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
-                    case Command.Messages messages -> mail.jobFor(ticket, messages.triage());
-                    case Command.Barrier _ ->
-                        cut -> {
-                            cut.want();
-                            leading.replies().passBarrier(ticket, cut.stamp());
-                            return true;
-                        };
-                });
+        turnstile.pass(() -> add(jobFor(ticket)));
+    }
+
+    private Job jobFor(Ticket ticket) {
+        return switch (ticket.forward().command()) {
+            case Command.Call call -> new CallJob(leading, ticket, call);
+            case Command.Install install -> new DeployJob(leading, ticket, install.release(), install.jar());
+            case Command.Activate activate -> new DeployJob(leading, ticket, activate.release(), null);
+            case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
+            case Command.Messages messages -> mail.jobFor(ticket, messages.triage());
+            case Command.Barrier _ ->
+                cut -> {
+                    cut.want();
+                    cut.whenLogged(() -> leading.replies().passBarrier(ticket, cut.stamp()));
+                    return true;
+                };
+        };
     }
 
     public Mail mail() {
@@ -141,15 +173,29 @@ public final class Proposer {
         leading.seals().receive(ask);
     }
 
-    /** Cuts a block if one is due. */
+    public void receive(int replica, Finding finding) {
+        pipeline.receive(replica, finding);
+    }
+
+    /** Logs the blocks that have been reproduced, and cuts another if one is due. */
     public void cut() {
+        pipeline.advance();
+        if (turnstile.isLent()) {
+            return;
+        }
         mail.turn();
-        AppliedBlock tip = ledger.tip();
+        for (Cut spoilt : pipeline.takeSpoilt()) {
+            spoilt.discarded();
+            news = true;
+        }
+        AppliedBlock tip = pipeline.tip();
         long tick = tick();
         boolean sealDue =
                 leading.seals().wanted() > tip.stamp() || tick / Seals.IDLE_MICROS > tip.stamp() / Seals.IDLE_MICROS;
-        if (tick > tip.stamp() && (sealDue || news || (!jobs.isEmpty() && tick > offeredTick)) && canPropose()) {
-            offer(tick, sealDue);
+        if (tick > Math.max(tip.stamp(), lastStamp)
+                && (sealDue || news || (jobCount() > 0 && tick > offeredTick))
+                && canPropose()) {
+            offer(tip, tick, sealDue);
         }
     }
 
@@ -161,7 +207,7 @@ public final class Proposer {
         leading.seals().turn();
         leading.acknowledgements().turn(ownSeal);
         leading.courier().turn();
-        boolean busy = !jobs.isEmpty()
+        boolean busy = jobCount() > 0
                 || leading.seals().wanted() > ledger.tip().stamp()
                 || leading.replies().heldCount() > 0;
         long period = busy ? intervalMicros() : Seals.IDLE_MICROS;
@@ -169,6 +215,7 @@ public final class Proposer {
     }
 
     public void abdicate() {
+        abdicated = true;
         leading.backlog().close();
         leading.replies().abdicate();
     }
@@ -178,7 +225,8 @@ public final class Proposer {
     }
 
     public void gauges(BiConsumer<String, Long> gauge) {
-        gauge.accept("jobs", (long) jobs.size());
+        gauge.accept("jobs", (long) jobCount());
+        gauge.accept("unlogged_blocks", (long) pipeline.size());
         gauge.accept("held_replies", (long) leading.replies().heldCount());
         mail.gauges(gauge);
     }
@@ -197,49 +245,112 @@ public final class Proposer {
 
     private boolean canPropose() {
         return raft.acceptsProposals()
+                && pipeline.hasRoom()
                 && ledger.tip().height() == raft.lastIndex()
-                && ledger.tip().height() - ledger.certified().height() < MOST_UNCERTIFIED;
+                && pipeline.tip().height() - ledger.certified().height() < MOST_UNCERTIFIED;
     }
 
-    private void offer(long tick, boolean sealDue) {
-        Catalog catalog = leading.catalogs().of(ledger.tip().state());
-        Cut cut = new Cut(leading, tick, Objects.requireNonNullElse(catalog, Catalog.EMPTY));
+    private int jobCount() {
+        return chores.size() + updates.size() + turnstile.waitingCount();
+    }
+
+    private void add(Job job) {
+        news = true;
+        (job.runsServiceCode() ? updates : chores).add(job);
+    }
+
+    private void ended(Job job) {
+        mail.ended(job);
+    }
+
+    private void offer(AppliedBlock tip, long tick, boolean sealDue) {
+        Catalog catalog = leading.catalogs().of(tip.state());
+        Cut cut = new Cut(leading, tip, tick, Objects.requireNonNullElse(catalog, Catalog.EMPTY));
         offeredTick = tick;
         news = false;
+
         if (catalog != null) {
-            runJobs(cut);
+            chores.attempt(cut);
         }
-        if (cut.isWanted()) {
-            leading.seals().want(cut.stamp());
-        } else if (!sealDue && leading.seals().wanted() <= ledger.tip().stamp()) {
+        leading.courier().drainPrunable(cut.stamp(), prunes::put);
+        Map<Channel, Long> due = prunes;
+        prunes = new LinkedHashMap<>();
+        Runnable finish = () -> {
+            if (sealDue || cut.isWanted()) {
+                finish(cut, due);
+            }
+        };
+        if (catalog == null || updates.size() == 0 || cut.isClosed()) {
+            finish.run();
+            conclude(cut, due);
+            pipeline.advance();
             return;
         }
-        byte[] payload = cut.finish();
-        if (raft.propose(payload) != cut.run().height()) {
-            throw new IllegalStateException(
-                    "block " + cut.run().height() + " was run on a state that is not the log's");
-        }
-        leading.replies().expire(cut.run().expiredUpTo());
-        proposed.accept(cut.run().finish(payload));
+        leading.claimants().forEach(Trial::noteAwaited);
+        leading.claimants().clear();
+        runOnWorker(
+                cut,
+                () -> {
+                    updates.attempt(cut);
+                    finish.run();
+                },
+                () -> conclude(cut, due));
     }
 
-    private void runJobs(Cut cut) {
-        List<Job> waiting = new ArrayList<>();
+    /** {@code work} must be able to go on from wherever it stalls. The call to blame is then refused. */
+    private void runOnWorker(Cut cut, Runnable work, Runnable then) {
+        turnstile.lend();
+        worker.submit(new ServiceJobs.Job<Cut>() {
+            @Override
+            public Cut run(Guard guard) {
+                cut.runUnder(guard);
+                work.run();
+                return cut;
+            }
+
+            @Override
+            public void done(Cut ran) {
+                if (!abdicated) {
+                    then.run();
+                    turnstile.takeBack();
+                }
+            }
+
+            @Override
+            public void stalled() {
+                if (!abdicated) {
+                    worker.submit(this);
+                }
+            }
+        });
+    }
+
+    private static void finish(Cut cut, Map<Channel, Long> prunes) {
+        prunes.forEach((channel, upTo) -> cut.add(new Item.Prune(channel, upTo)));
+        cut.finish();
+    }
+
+    private void conclude(Cut cut, Map<Channel, Long> pruned) {
+        chores.settle(cut);
+        boolean overrun = updates.settle(cut) >= MOST_LEFT_OVER;
+        overrunSince = !overrun ? 0 : overrunSince != 0 ? overrunSince : node.now();
+        Runnable pruneLater = () -> pruned.forEach((channel, upTo) -> prunes.merge(channel, upTo, Math::max));
+        if (cut.product() == null) {
+            pruneLater.run();
+        } else {
+            lastStamp = cut.stamp();
+            cut.whenDiscarded(pruneLater);
+        }
+        // A try may yet begin at the last block of the log, if those behind it are discarded.
         long oldestFrame = ledger.tip().stamp();
         long heldBytes = 0;
-        leftOver = 0;
-        for (Job job : jobs) {
-            leftOver += leftOver > 0 || cut.isFull() ? 1 : 0;
-            if (leftOver > 0 || !job.attempt(cut)) {
-                waiting.add(job);
-                heldBytes += job.heldBytes();
-                oldestFrame = Math.min(oldestFrame, job.frame());
-            } else {
-                mail.ended(job);
-            }
+        for (Job job : updates.jobs()) {
+            heldBytes += job.heldBytes();
+            oldestFrame = Math.min(oldestFrame, job.frame());
         }
-        jobs = waiting;
         leading.backlog().recount(heldBytes);
         leading.recentWrites().forgetUpTo(oldestFrame);
+        cut.ran();
+        pipeline.add(cut);
     }
 }

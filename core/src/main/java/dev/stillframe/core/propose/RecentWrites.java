@@ -1,6 +1,7 @@
 package dev.stillframe.core.propose;
 
 import dev.stillframe.core.ledger.Range;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -16,10 +17,19 @@ final class RecentWrites {
      */
     private record Write(long stamp, long frame, long earlierStamp) {}
 
+    private record Unindexed(Set<byte[]> keys, long stamp, long frame) {}
+
+    /** Most are forgotten before any update has asked about a conflict. */
+    private final ArrayDeque<Unindexed> unindexed = new ArrayDeque<>();
+
     private final TreeMap<byte[], Write> writes = new TreeMap<>(Arrays::compareUnsigned);
     private int sizeAfterSweep;
 
     void add(Set<byte[]> keys, long stamp, long frame) {
+        unindexed.add(new Unindexed(keys, stamp, frame));
+    }
+
+    private void index(Set<byte[]> keys, long stamp, long frame) {
         for (byte[] key : keys) {
             writes.merge(
                     key,
@@ -30,6 +40,9 @@ final class RecentWrites {
 
     /** Whether anything read was changed after a frame, other than by updates tried at that very frame. */
     boolean conflictWith(List<Range> reads, long frame) {
+        for (Unindexed next = unindexed.poll(); next != null; next = unindexed.poll()) {
+            index(next.keys(), next.stamp(), next.frame());
+        }
         for (Range range : reads) {
             for (Write write : writes.subMap(range.from(), range.to()).values()) {
                 if ((write.frame() == frame ? write.earlierStamp() : write.stamp()) > frame) {
@@ -42,6 +55,9 @@ final class RecentWrites {
 
     /** Forgets writes at or before a stamp, once enough have gathered to be worth a sweep. */
     void forgetUpTo(long stamp) {
+        while (!unindexed.isEmpty() && unindexed.element().stamp() <= stamp) {
+            unindexed.remove();
+        }
         if (writes.size() > 2 * sizeAfterSweep + 64) {
             writes.values().removeIf(write -> write.stamp() <= stamp);
             sizeAfterSweep = writes.size();

@@ -45,7 +45,7 @@ public final class Replies {
         }
     }
 
-    private record Held(long stamp, Taken taken, Response response) {}
+    private record Held(long stamp, Taken taken, Response response, Settled.@Nullable Place place) {}
 
     private static final Comparator<Held> BY_STAMP = Comparator.comparingLong(Held::stamp);
 
@@ -109,19 +109,19 @@ public final class Replies {
     }
 
     void refuse(Ticket ticket, Failure failure) {
-        reply(takenFor(ticket), 0, failure);
+        reply(takenFor(ticket), 0, failure, null);
     }
 
     /** Replies once every group has sealed the stamp. */
-    void hold(Ticket ticket, long stamp, Response response) {
+    void hold(Ticket ticket, long stamp, Response response, Settled.@Nullable Place place) {
         Taken command = takenFor(ticket);
         command.proposed = true;
-        held.add(new Held(stamp, command, response));
+        held.add(new Held(stamp, command, response, place));
     }
 
     /** Replies once this group has sealed the stamp. */
     void passBarrier(Ticket ticket, long stamp) {
-        barriers.add(new Held(stamp, takenFor(ticket), new Answer(new byte[0])));
+        barriers.add(new Held(stamp, takenFor(ticket), new Answer(new byte[0]), null));
     }
 
     int heldCount() {
@@ -178,12 +178,12 @@ public final class Replies {
     }
 
     private void release(Held reply) {
-        reply(reply.taken(), reply.stamp(), reply.response());
+        reply(reply.taken(), reply.stamp(), reply.response(), reply.place());
     }
 
-    private void reply(Taken command, long stamp, Response response) {
+    private void reply(Taken command, long stamp, Response response, Settled.@Nullable Place place) {
         Ticket ticket = Objects.requireNonNull(command.waiting);
-        Settled settled = new Settled(ticket.attempt(), term, stamp, response);
+        Settled settled = new Settled(ticket.attempt(), term, stamp, response, place);
         node.outbox().send(ticket.route(), settled);
         command.waiting = null;
         command.reply = response instanceof Answer answer && answer.json().length > MOST_KEPT_BYTES ? null : settled;

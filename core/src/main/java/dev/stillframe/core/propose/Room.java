@@ -53,7 +53,7 @@ final class Room {
             long bytes = queue.getValue().stream()
                     .mapToLong(posting -> posting.letter().bytes())
                     .sum();
-            boolean alive = leading.seals().of(backlog.group()) >= cut.stamp() - limits.micros(Limit.HOLD_MS);
+            boolean alive = cut.sealOf(backlog.group()) >= cut.stamp() - limits.micros(Limit.HOLD_MS);
             int slack = sender == Sender.CLIENT ? 1 : sender == Sender.STUCK_HANDLER && alive ? Integer.MAX_VALUE : 2;
             checkQueue(queue.getKey(), backlog.count(), queue.getValue().size(), Limit.QUEUED_MESSAGES, limits, slack);
             checkQueue(queue.getKey(), backlog.bytes(), bytes, Limit.QUEUED_MESSAGE_BYTES, limits, slack);
@@ -74,12 +74,7 @@ final class Room {
         Settings settings = leading.node().settings();
         long limit = settings.heapShareBytes(Limit.STATE_HEAP_PERCENT);
         long reserve = withReserve ? limit / 100 * RESERVE_PERCENT : 0;
-        long free = Math.max(
-                0,
-                limit
-                        + reserve
-                        - leading.ledger().tip().state().bytes()
-                        - cut.run().addedBytes());
+        long free = Math.max(0, limit + reserve - cut.run().stateBytes());
         int replyBytes = Objects.requireNonNull(ready.execution().result()).size();
         long growth = replyBytes > SMALL_REPLY_BYTES ? replyBytes : 0;
         Transaction transaction = ready.execution().transaction();

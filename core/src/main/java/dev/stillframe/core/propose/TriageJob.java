@@ -38,6 +38,12 @@ final class TriageJob implements Job {
     @Override
     public boolean attempt(Cut cut) {
         Rows state = cut.run().state();
+        FailedMessage lastBefore = last;
+        long countBefore = count;
+        cut.whenDiscarded(() -> {
+            last = lastBefore;
+            count = countBefore;
+        });
         cut.want();
         if (!triage.name().isEmpty()) {
             Stream.ofNullable(FailedMessages.find(state, triage.name())).forEach(failed -> settle(cut, failed));
@@ -51,7 +57,7 @@ final class TriageJob implements Job {
             }
             FailedMessages.shards(state).forEach(shard -> FailedMessages.clearDiscarded(cut.writes(), shard));
         }
-        leading.replies().hold(ticket, cut.stamp(), counted(count));
+        cut.reply(ticket, counted(count));
         return true;
     }
 

@@ -19,7 +19,6 @@ import dev.stillframe.core.chain.Question;
 import dev.stillframe.core.chain.Terms;
 import dev.stillframe.core.chain.Trail;
 import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.frame.Verdict;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.metrics.Counter;
@@ -27,11 +26,15 @@ import dev.stillframe.core.node.Node;
 import dev.stillframe.core.run.Budget;
 import dev.stillframe.core.wire.HeapBytes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,13 +54,21 @@ final class Trial implements Answers {
     /** A run that can go into the block. */
     record Ready(Execution execution, Inputs inputs) {}
 
+    private record Ran(Task task, Execution execution) {}
+
     /** The reads at one frame. An abandoned try's answers still arrive here, and nobody looks. */
     private static final class Try {
         final long frame;
         final long time;
         final Budget budget;
         final Map<Question, Conclusion> answers = new HashMap<>();
-        final Map<Question, Chain> outstanding = new HashMap<>();
+        final Set<Question> outstanding = new HashSet<>();
+
+        /** Those of the outstanding reads that have been started, which only the replica's thread may look into. */
+        final Map<Question, Chain> started = new HashMap<>();
+
+        final BitSet awaited = new BitSet();
+        boolean awaitsSilentGroup;
         long answerBytes;
         long heldBytes;
 
@@ -90,7 +101,6 @@ final class Trial implements Answers {
     private int conflicts;
     private long triedAt;
     private boolean claiming;
-    private boolean runsLong;
 
     /** {@code after} is the stamp that the update depends on. */
     Trial(Leading leading, long after, long deadlineAt) {
@@ -122,22 +132,40 @@ final class Trial implements Answers {
         if (cut.stamp() <= after) {
             return null;
         }
+        if (!cut.admits(maker.subject())) {
+            return null;
+        }
         if (current != null && (hasChanged(reads, current) || hasChanged(lostReads, current))) {
             restart(cut);
         }
         if (current != null && wasOutrunByTheClock(current, cut)) {
-            begin(cut.stamp(), cut.stamp());
+            begin(cut, cut.stamp(), cut.stamp());
         }
         if (current != null && current.refusal != null) {
             throw new Refusal(current.refusal);
         }
         Ready ready = current != null && !current.outstanding.isEmpty() ? null : run(cut, maker);
         // One that is ready claims for the rest of this block, so that the others of its frame get in behind it.
-        if (claiming && current != null && !awaitsSilentGroup(current)) {
-            cut.claim(new Cut.Claim(reads, current.frame, current.outstanding.values()));
-            cut.claim(new Cut.Claim(lostReads, current.frame, current.outstanding.values()));
+        if (claiming && current != null) {
+            leading.claimants().add(this);
+            if (!current.awaitsSilentGroup) {
+                cut.claim(new Cut.Claim(reads, current.frame, current.awaited));
+                cut.claim(new Cut.Claim(lostReads, current.frame, current.awaited));
+            }
         }
         return ready;
+    }
+
+    /**
+     * Notes what its reads wait for, on the replica's thread and before a cut. A group that is down must not stop this one's
+     * updates. A slow one may delay those that conflict.
+     */
+    void noteAwaited() {
+        Try attempt = Objects.requireNonNull(current);
+        attempt.awaitsSilentGroup = mayAwait(attempt, leading.hold()::isSilent);
+        for (int group : node.topology().groupNumbers()) {
+            attempt.awaited.set(group, mayAwait(attempt, other -> other == group));
+        }
     }
 
     @Override
@@ -162,26 +190,28 @@ final class Trial implements Answers {
                 && cut.stamp() - attempt.frame > node.limits().micros(Limit.SNAPSHOT_WINDOW_MS);
     }
 
-    /** A group that is down must not stop this one's updates. A slow one may delay those that conflict. */
-    private boolean awaitsSilentGroup(Try attempt) {
-        return attempt.outstanding.values().stream()
-                .anyMatch(chain -> chain.mayAwaitSilentGroup(leading.hold()::isSilent));
+    private static boolean mayAwait(Try attempt, IntPredicate groups) {
+        return attempt.started.values().stream().anyMatch(chain -> chain.mayAwaitSilentGroup(groups));
+    }
+
+    private Ran execute(Cut cut, Task.Maker maker, long time) throws Refusal {
+        used.clear();
+        missing.clear();
+        Ran ran = cut.guarded(maker.subject(), () -> {
+            Task task = maker.make(cut.run().catalog(), node.limits());
+            return new Ran(task, cut.run().execute(task, time, this, node.limits()));
+        });
+        cut.count(ran.execution());
+        return ran;
     }
 
     private @Nullable Ready run(Cut cut, Task.Maker maker) throws Refusal {
-        used.clear();
-        missing.clear();
-        Task task = maker.make(cut.run().catalog());
         long time = current == null ? cut.stamp() : current.time;
-        Limits limits =
-                runsLong ? leading.longRuns().begin() : leading.longRuns().shortLimits();
-        Execution execution = cut.run().execute(task, time, this, limits);
+        Ran ran = execute(cut, maker, time);
+        Task task = ran.task();
+        Execution execution = ran.execution();
         if (execution.result() instanceof Failure failure && !failure.wasThrown()) {
-            if (failure.code() == Code.OVER_BUDGET && !runsLong) {
-                runsLong = true;
-                return run(cut, maker);
-            }
-            execution.logged().writeTo(node.host().serviceLog());
+            cut.show(execution.logged());
             throw new Refusal(failure);
         }
         if (used.isEmpty() && missing.isEmpty()) {
@@ -189,13 +219,13 @@ final class Trial implements Answers {
         }
         reads = execution.transaction().reads();
         // This block is sealed after the update has arrived, so order at its stamp means that the reads are fresh.
-        Try attempt = current != null ? current : begin(cut.stamp(), time);
+        Try attempt = current != null ? current : begin(cut, cut.stamp(), time);
         if (hasChanged(reads, attempt)) {
             restart(cut);
             return run(cut, maker);
         }
         if (!missing.isEmpty()) {
-            missing.forEach(question -> ask(attempt, task, question));
+            missing.forEach(question -> ask(cut, attempt, task, question));
             return null;
         }
         if (cut.stamp() <= attempt.frame || cut.stamp() < attempt.time) {
@@ -212,32 +242,34 @@ final class Trial implements Answers {
         groups.add(node.group(), 0);
         Verdict verdict = leading.frames().orders(at.frame(), groups);
         if (verdict == Verdict.RUN) {
-            begin(cut.stamp(), cut.stamp());
+            begin(cut, cut.stamp(), cut.stamp());
         } else if (verdict == Verdict.WAIT) {
-            leading.frames().seek(at.frame(), groups);
+            cut.afterRun(() -> leading.frames().seek(at.frame(), groups));
         }
         return verdict == Verdict.STAND;
     }
 
     private @Nullable Ready unlessClaimed(Cut cut, Execution execution, long time, @Nullable ReadFrame at) {
+        List<Result> answers = used.isEmpty()
+                ? List.of()
+                : used.stream().map(Conclusion::result).toList();
         if (execution.result() instanceof Failure thrown) {
-            return new Ready(execution, new Inputs(time, at, List.of(), thrown));
+            return new Ready(execution, new Inputs(time, at, answers, thrown));
         }
         long frame = at == null ? RecentWrites.NO_FRAME : at.frame();
         if (cut.isClaimed(execution.transaction(), frame, claim -> yieldsTo(claim, at))) {
             return null;
         }
-        return new Ready(
-                execution,
-                new Inputs(time, at, used.stream().map(Conclusion::result).toList(), null));
+        return new Ready(execution, new Inputs(time, at, answers, null));
     }
 
     /** Once its patience is spent, it waits only for groups that it has read itself: no other may make it late. */
     private boolean yieldsTo(Cut.Claim claim, @Nullable ReadFrame at) {
         return node.now() < patientUntil
                 || (at != null
-                        && !claim.mayAwait(
-                                group -> group != node.group() && at.heights().next(group) != group));
+                        && claim.awaited().stream()
+                                .noneMatch(group ->
+                                        group != node.group() && at.heights().next(group) != group));
     }
 
     private void restart(Cut cut) {
@@ -246,17 +278,17 @@ final class Trial implements Answers {
                 conflicts >= CONFLICTS_BEFORE_CLAIM || SPARE_TRIES * (node.now() - triedAt) > deadlineAt - node.now();
         lostReads = reads.size() >= lostReads.size() ? reads : lostReads;
         node.counters().increment(Counter.CONFLICTS);
-        begin(cut.stamp(), cut.stamp());
+        begin(cut, cut.stamp(), cut.stamp());
     }
 
-    private Try begin(long frame, long time) {
+    private Try begin(Cut cut, long frame, long time) {
         current = new Try(frame, time, Budget.of(node.limits()));
         triedAt = node.now();
-        leading.seals().want(frame);
+        cut.wantSeal(frame);
         return current;
     }
 
-    private void ask(Try attempt, Task task, Question question) {
+    private void ask(Cut cut, Try attempt, Task task, Question question) {
         Shard shard = task.invocation().shard();
         ServiceMethod method = task.invocation().method();
         Trail trail = new Trail(
@@ -264,25 +296,37 @@ final class Trial implements Answers {
                 List.of(new Question(shard.name(), method.name(), new byte[0])),
                 method.readsOwnService() ? null : shard.name());
         Terms terms = new Terms(attempt.frame, deadlineAt, trail, attempt.budget);
-        attempt.outstanding.put(question, leading.chains().ask(question, terms, Extras.NONE, conclusion -> {
-            attempt.outstanding.remove(question);
-            if (conclusion.result() instanceof Failure failure && !failure.wasThrown()) {
-                attempt.refusal = failure;
-                return;
-            }
-            long bytes = conclusion.result().size();
-            if (attempt.answerBytes + bytes > mostAnswerBytes()) {
-                attempt.refusal = tooManyAnswers(task);
-            } else if (!leading.backlog().hasRoom(attempt.heldBytes, bytes)) {
-                attempt.refusal = new Failure(
-                        Code.OVERLOADED, "the leader has no room for the answers that " + pathOf(task) + " read");
-            } else {
-                attempt.answerBytes += bytes;
-                attempt.heldBytes += HeapBytes.of(bytes);
-                leading.backlog().add(HeapBytes.of(bytes));
-                attempt.answers.put(question, conclusion);
-            }
-        }));
+        attempt.outstanding.add(question);
+        cut.afterRun(() -> attempt.started.put(
+                question,
+                leading.chains()
+                        .ask(
+                                question,
+                                terms,
+                                Extras.NONE,
+                                conclusion -> leading.turnstile()
+                                        .pass(() -> answered(attempt, task, question, conclusion)))));
+    }
+
+    private void answered(Try attempt, Task task, Question question, Conclusion conclusion) {
+        attempt.outstanding.remove(question);
+        attempt.started.remove(question);
+        if (conclusion.result() instanceof Failure failure && !failure.wasThrown()) {
+            attempt.refusal = failure;
+            return;
+        }
+        long bytes = conclusion.result().size();
+        if (attempt.answerBytes + bytes > mostAnswerBytes()) {
+            attempt.refusal = tooManyAnswers(task);
+        } else if (!leading.backlog().hasRoom(attempt.heldBytes, bytes)) {
+            attempt.refusal = new Failure(
+                    Code.OVERLOADED, "the leader has no room for the answers that " + pathOf(task) + " read");
+        } else {
+            attempt.answerBytes += bytes;
+            attempt.heldBytes += HeapBytes.of(bytes);
+            leading.backlog().add(HeapBytes.of(bytes));
+            attempt.answers.put(question, conclusion);
+        }
     }
 
     /** Adds up the reads as the update made them, however many of them were equal and ran once. */

@@ -3,13 +3,18 @@ package dev.stillframe.core.replica;
 import dev.stillframe.core.block.Block;
 import dev.stillframe.core.block.BlockRun;
 import dev.stillframe.core.block.History;
-import dev.stillframe.core.block.Item;
+import dev.stillframe.core.block.OldBlocks;
+import dev.stillframe.core.block.Recorded;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Catalogs;
+import dev.stillframe.core.catalog.Deployment;
+import dev.stillframe.core.catalog.Jars;
 import dev.stillframe.core.checkpoint.Checkpoint;
 import dev.stillframe.core.checkpoint.Checkpoints;
 import dev.stillframe.core.checkpoint.Transfer;
+import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Memory;
+import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.consensus.LogPosition;
 import dev.stillframe.core.consensus.Raft;
 import dev.stillframe.core.ledger.AppliedBlock;
@@ -21,29 +26,23 @@ import dev.stillframe.core.node.Node;
 import dev.stillframe.core.state.Snapshot;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.HeapBytes;
+import dev.stillframe.core.work.ServiceJobs;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the ledger up with the log: applies entries as they appear, takes checkpoints, and rebuilds from a peer's. */
+/** Keeps the ledger up with the log: appends entries as they appear, takes checkpoints, and rebuilds from a peer's. */
 final class Applier {
     private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
 
-    /** The work of one turn, in counted steps, to which each block and each of its bytes add a little. */
-    private static final long TURN_STEPS = 4_000_000;
-
-    /** Steps cost many times more before the JIT has run, which is just when a replica replays its log. */
+    /** The most of one turn that goes to taking blocks from the log. */
     private static final long TURN_MICROS = 15_000;
-
-    private static final long BLOCK_STEPS = 2_000;
 
     /** A block that writes this much is taken for part of a bulk load, which a checkpoint should outwait. */
     private static final long BULK_BYTES = 64 << 10;
 
     private static final long BULK_PAUSE_MICROS = 3_000_000;
-
-    /** An empty replica that has more blocks than this before it takes a peer's state, which costs less than they did. */
-    private static final long LONG_REPLAY_BLOCKS = 1_000;
 
     /** A state that takes more of the heap than this leaves no room for a peer's beside it. */
     private static final int KEPT_STATE_PERCENT = 30;
@@ -57,9 +56,13 @@ final class Applier {
     private final Checkpoints checkpoints;
     private final Transfer transfer;
     private final Raft raft;
+    private final LateApplier late;
     private final Runnable rebuilt;
+    private byte @Nullable [] deployment;
+    private long deploymentHeight = -1;
+    private boolean ranOldUpdates;
     private long loggedBytes;
-    private long writtenBytes;
+
     private long displacedBytes;
     private long bulkUntil;
     private long neededHeight;
@@ -70,13 +73,21 @@ final class Applier {
     private int deposed = -1;
     private long deposedUntil;
 
-    Applier(Node node, Ledger ledger, Catalogs catalogs, Checkpoints checkpoints, Raft raft, Runnable rebuilt) {
+    Applier(
+            Node node,
+            Ledger ledger,
+            Catalogs catalogs,
+            Checkpoints checkpoints,
+            Raft raft,
+            ServiceJobs jobs,
+            Runnable rebuilt) {
         this.node = node;
         this.ledger = ledger;
         this.catalogs = catalogs;
-        this.history = new History(node.settings(), ledger.tip().height());
+        this.history = new History(node.settings(), this::codeOf, ledger.tip().height());
         this.checkpoints = checkpoints;
         this.raft = raft;
+        this.late = new LateApplier(node, ledger, jobs);
         this.rebuilt = rebuilt;
         this.transfer = new Transfer(node.settings(), node.host(), new Transfer.Events() {
             @Override
@@ -86,7 +97,9 @@ final class Applier {
 
             @Override
             public @Nullable Checkpoint offer() {
-                return hasState() ? ledger.certified().checkpoint() : null;
+                return hasState() && ledger.certified().isSound()
+                        ? ledger.certified().checkpoint()
+                        : null;
             }
 
             @Override
@@ -130,6 +143,11 @@ final class Applier {
         return !hasState() || installing || transfer.isDownloading();
     }
 
+    void truncateFrom(long height) {
+        ledger.truncateFrom(height);
+        deploymentHeight = -1;
+    }
+
     void needCheckpoint(long height) {
         neededHeight = Math.max(neededHeight, height);
     }
@@ -145,55 +163,98 @@ final class Applier {
         }
     }
 
-    /** Applies the log's new entries, as many as fit in a turn. */
+    /** Appends the log's new entries to the ledger, as many as fit in a turn. */
     void catchUp() {
-        if (neededHeight == 0
-                && ledger.tip().height() < LONG_REPLAY_BLOCKS / 4
-                && raft.commitIndex() > LONG_REPLAY_BLOCKS) {
-            // Only once, or each download would end too old. Replay goes on until a peer offers: all may be replaying.
-            needCheckpoint(raft.commitIndex());
-        }
-        long steps = 0;
+
         long untilMicros = node.now() + TURN_MICROS;
-        while (!isRebuilding()
-                && ledger.tip().height() < raft.lastIndex()
-                && ledger.tip().height() + 1 >= raft.firstIndex()) {
-            if (steps >= TURN_STEPS || (steps > 0 && node.host().monotonicMicros() >= untilMicros)) {
+        for (int taken = 0;
+                !isRebuilding()
+                        && !late.isFull()
+                        && ledger.tip().height() < raft.lastIndex()
+                        && ledger.tip().height() + 1 >= raft.firstIndex();
+                taken++) {
+            if (taken > 0 && node.host().monotonicMicros() >= untilMicros) {
                 node.timers().wakeIn(0);
                 return;
             }
-            long height = ledger.tip().height() + 1;
-            byte[] payload = raft.payload(height);
-            Block block = Block.parse(payload);
-            Catalog catalog = block.hasUpdates() ? catalogs.of(ledger.tip().state()) : Catalog.EMPTY;
-            if (catalog == null) {
+            if (!take(ledger.tip().height() + 1)) {
                 return;
-            }
-            BlockRun run = new BlockRun(node.settings(), ledger.tip(), raft.termAt(height), block, catalog);
-            block.items().forEach(run::apply);
-            append(run.finish(payload));
-            steps += run.steps() + BLOCK_STEPS * (1 + block.items().size()) + payload.length;
-            for (Item item : block.items()) {
-                if (item instanceof Item.Install install) {
-                    // Loading starts now, so that the code is ready when a group activates it.
-                    catalogs.placement(install.release());
-                }
             }
         }
     }
 
-    void append(BlockRun.Finished block) {
-        ledger.append(block.applied());
-        history.add(block.recorded());
-        loggedBytes += 100 + HeapBytes.of(block.loggedBytes());
-        writtenBytes += block.writtenBytes();
-        displacedBytes += block.applied().copiedBytes();
-        if (block.writtenBytes() >= BULK_BYTES) {
+    /** Adds a block that this replica has run. */
+    void append(BlockRun.Finished finished, long payloadBytes) {
+        append(finished.block(), finished.applied(), payloadBytes);
+    }
+
+    /** Returns false if the entry must wait. */
+    private boolean take(long height) {
+        AppliedBlock tip = ledger.tip();
+        byte[] payload = raft.payload(height);
+        if (Block.isOfFormatOne(payload, tip.header())) {
+            return runOld(payload, raft.termAt(height));
+        }
+        Block block = payload.length == 0 ? Block.emptyAfter(tip, raft.termAt(height)) : Block.parse(payload);
+        if (!Arrays.equals(block.header().previous(), tip.digest())) {
+            // Entries of format 1 have come out differently here than they did on that block's leader.
+            diverge();
+            return false;
+        }
+        append(block, block.after(tip), payload.length);
+        return true;
+    }
+
+    private boolean runOld(byte[] payload, long term) {
+        boolean updates = !OldBlocks.parse(payload).updates().isEmpty();
+        Catalog catalog = updates ? catalogs.of(ledger.tip().state()) : Catalog.EMPTY;
+        if (catalog != null) {
+            ranOldUpdates |= updates;
+            append(OldBlocks.run(node.settings(), ledger.tip(), term, payload, catalog), payload.length);
+        }
+        return catalog != null;
+    }
+
+    private void append(Block block, AppliedBlock applied, long payloadBytes) {
+        if (deploymentHeight != ledger.tip().height()) {
+            noteDeployment(ledger.tip());
+        }
+        var recorded = new Recorded(applied.height(), applied.stamp(), block.updates(), deployment);
+        ledger.append(applied);
+        history.add(recorded);
+        deploymentHeight = applied.height();
+        if (block.header().format() == 1 || Deployment.mayChangeIn(block.changes())) {
+            noteDeployment(applied);
+            // Loading starts now, so that the code is ready when a group activates it.
+            recorded.installs().forEach(catalogs::placement);
+        }
+        loggedBytes += 100 + HeapBytes.of(payloadBytes);
+        displacedBytes += applied.copiedBytes();
+        if (block.changes().bytes() >= BULK_BYTES) {
             bulkUntil = node.now() + BULK_PAUSE_MICROS;
         }
     }
 
+    /** Starts to load the code too, since nothing else would until a call came. */
+    private void noteDeployment(AppliedBlock block) {
+        deployment = block.state().get(Deployment.key());
+        catalogs.of(deployment);
+    }
+
+    /** The code that ran some blocks of the history. If its jars are gone, their values cannot be shown. */
+    private @Nullable Catalog codeOf(byte @Nullable [] row) {
+        Catalog catalog = catalogs.ifLoaded(row);
+        if (catalog != null) {
+            return catalog;
+        }
+        boolean loadable = catalogs.problems().findAny().isEmpty()
+                && Deployment.of(row).releases().stream()
+                        .allMatch(release -> Jars.find(ledger.newestState(), release) != null);
+        return loadable ? catalogs.of(row) : Catalog.EMPTY;
+    }
+
     void turn() {
+        late.turn();
         if (raft.leader() >= 0 && raft.leader() != lastLeader) {
             deposed = lastLeader;
             deposedUntil = node.now() + DEPOSED_MICROS;
@@ -207,8 +268,8 @@ final class Applier {
         } else if (!installing && isCheckpointDue()) {
             AppliedBlock block = ledger.certified();
             loggedBytes = 0;
-            writtenBytes = 0;
             displacedBytes = 0;
+            ranOldUpdates &= block.header().format() == 1;
             checkpoints.save(block.checkpoint(), () -> raft.compact(block.height()));
         }
         countMemory();
@@ -217,7 +278,7 @@ final class Applier {
 
     /** Until a checkpoint is saved, it keeps what has been overwritten since, and the log cannot drop what it covers. */
     private void countMemory() {
-        long stateBytes = ledger.tip().state().bytes();
+        long stateBytes = ledger.newestState().bytes();
         node.memory().stateTakes(stateBytes);
         node.memory()
                 .holds(
@@ -234,19 +295,27 @@ final class Applier {
     private void makeRoom() {
         if (transfer.isDownloading()
                 && (diverged || neededHeight > raft.lastIndex())
-                && ledger.tip().state().bytes() > node.settings().heapBytes() / 100 * KEPT_STATE_PERCENT) {
+                && ledger.newestState().bytes() > node.settings().heapBytes() / 100 * KEPT_STATE_PERCENT) {
             neededHeight = lowestUseful();
             emptied = true;
             ledger.reset(blockOf(null));
+            deploymentHeight = -1;
         }
     }
 
+    /** One is taken soon after commands of format 1 have run, so that they never run again. */
     private boolean isCheckpointDue() {
-        long threshold = node.settings()
-                .checkpointDistanceBytes(ledger.certified().state().bytes());
-        return (loggedBytes >= threshold || (writtenBytes >= 2 * threshold && node.now() >= bulkUntil))
+        Settings settings = node.settings();
+        // A bulk load may fill all the room that the log has beside the largest state.
+        long threshold = settings.checkpointDistanceBytes(
+                node.now() < bulkUntil
+                        ? settings.heapShareBytes(Limit.STATE_HEAP_PERCENT)
+                        : ledger.newestState().bytes());
+        return (loggedBytes >= threshold
+                        || (ranOldUpdates && ledger.certified().header().format() > 1))
                 && !checkpoints.isSaving()
-                && ledger.certified().height() >= raft.firstIndex();
+                && ledger.certified().height() >= raft.firstIndex()
+                && ledger.certified().isSound();
     }
 
     private long lowestUseful() {
@@ -268,7 +337,7 @@ final class Applier {
             diverged = false;
             emptied = false;
             loggedBytes = 0;
-            writtenBytes = 0;
+            deploymentHeight = -1;
             rebuilt.run();
             node.counters().increment(Counter.STATE_TRANSFERS);
             LOG.info("took the state of height {} from a peer", block.height());

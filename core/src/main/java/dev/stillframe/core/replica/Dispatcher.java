@@ -34,6 +34,8 @@ import dev.stillframe.core.propose.Proposer;
 import dev.stillframe.core.read.Effort;
 import dev.stillframe.core.read.Relay;
 import dev.stillframe.core.read.Relayed;
+import dev.stillframe.core.reproduce.Finding;
+import dev.stillframe.core.reproduce.Proposal;
 import dev.stillframe.core.submit.Forward;
 import dev.stillframe.core.submit.Redirect;
 import dev.stillframe.core.submit.Settled;
@@ -41,6 +43,7 @@ import dev.stillframe.core.survey.Vitals;
 import dev.stillframe.core.time.Hello;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.work.Suspicion;
 
 /** Opens the batches that peers send, and hands each message to its protocol, or on toward the node that it is for. */
 final class Dispatcher {
@@ -79,6 +82,14 @@ final class Dispatcher {
             case BULLETIN -> replication.horizon.merge(in);
             case ASK -> replication.receive(from, Ask.read(in, topology));
             case CONFIRMATION -> protocols.frames.receive(from, Confirmation.read(in));
+            case PROPOSAL -> replication.reproducer.receive(from, Proposal.read(in));
+            case FINDING -> {
+                if (proposer != null) {
+                    proposer.receive(topology.replicaOf(from), Finding.read(in));
+                }
+            }
+            case SUSPICION -> protocols.serviceJobs.quarantine().receive(Suspicion.read(in));
+
             case FOLLOW -> protocols.rowServer.follow(from, Follow.read(in));
             case FETCH -> protocols.rowServer.fetch(from, Fetch.read(in));
             case COPY -> protocols.rowServer.copy(from, Copy.read(in));

@@ -19,10 +19,12 @@ import dev.stillframe.core.store.Store;
 import dev.stillframe.core.submit.Submissions;
 import dev.stillframe.core.submit.Updates;
 import dev.stillframe.core.survey.Survey;
+import dev.stillframe.core.work.ServiceJobs;
 import java.io.IOException;
 
 /** All that a replica runs, each part wired to those that it needs. */
 final class Protocols {
+    final ServiceJobs serviceJobs;
     final Replication replication;
     final Tokens tokens;
     final Store store;
@@ -42,7 +44,8 @@ final class Protocols {
     final Survey survey;
 
     Protocols(Node node) throws IOException {
-        this.replication = new Replication(node);
+        this.serviceJobs = new ServiceJobs(node);
+        this.replication = new Replication(node, serviceJobs);
         this.store = Store.of(node.settings());
         this.survey = new Survey(node);
         this.tokens = new Tokens(node.settings().tokenSecret());
@@ -55,12 +58,13 @@ final class Protocols {
                 node.counters(),
                 node.host()::monotonicMicros,
                 node.host().serviceLog());
-        this.submissions = new Submissions(node, replication.leaders, replication.horizon, source::steadyReplica);
+        this.submissions =
+                new Submissions(node, tokens, replication.leaders, replication.horizon, source::steadyReplica);
         this.frames = replication.frames;
         this.feeds = new Feeds(node, store, frames);
         this.feedServer = new FeedServer(node, ledger, replication.horizon, replication::isServing);
         this.tableServer = new TableServer(node, ledger, replication::isServing);
-        this.updates = new Updates(node, ledger, replication.catalogs, frames, tokens, submissions);
+        this.updates = new Updates(node, serviceJobs, ledger, replication.catalogs, frames, tokens, submissions);
         this.pins = new Pins(node, ledger, frames, replication::isServing);
         this.proofs = new Proofs(node, ledger, tokens, replication::isServing);
         LocalReads local = new LocalReads(node, frames, chains, submissions, tokens, proofs);

@@ -21,6 +21,7 @@ import dev.stillframe.core.node.Node;
 import dev.stillframe.core.read.Lane;
 import dev.stillframe.core.submit.Command;
 import dev.stillframe.core.submit.Deployer;
+import dev.stillframe.core.submit.Parsed;
 import dev.stillframe.core.survey.Survey;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -119,6 +120,11 @@ public final class Replica {
 
     /** Takes a client's call. {@code done} is called exactly once, by the deadline. */
     public void submit(Request request, Consumer<Response> done) {
+        submit(request, null, done);
+    }
+
+    /** The same, for an update that a lane has parsed if {@code parsed} is not null. */
+    public void submit(Request request, @Nullable Parsed parsed, Consumer<Response> done) {
         node.timers().refresh();
         Consumer<Response> counted = response -> {
             switch (response) {
@@ -128,7 +134,7 @@ public final class Replica {
             done.accept(response);
         };
         if (request.update()) {
-            protocols.updates.submit(request, counted);
+            protocols.updates.submit(request, parsed, counted);
         } else {
             protocols.reads.submit(request, counted);
         }
@@ -181,7 +187,8 @@ public final class Replica {
                 own = node.outbox().pollOwn()) {
             receive(node.self(), own, 0, own.length);
         }
-        replication.absorb(protocols.chains, protocols.tokens);
+        protocols.serviceJobs.turn();
+        replication.absorb(protocols.chains);
 
         protocols.feedServer.turn();
         protocols.feeds.turn();

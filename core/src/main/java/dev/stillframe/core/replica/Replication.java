@@ -1,5 +1,6 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.block.BlockRun;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.certify.Certifier;
 import dev.stillframe.core.certify.Report;
@@ -11,7 +12,6 @@ import dev.stillframe.core.frame.Ask;
 import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.frame.Horizon;
 import dev.stillframe.core.frame.Leaders;
-import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.link.Route;
@@ -20,8 +20,10 @@ import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.propose.Proposer;
 import dev.stillframe.core.propose.Replies;
+import dev.stillframe.core.reproduce.Reproducer;
 import dev.stillframe.core.submit.Forward;
 import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.work.ServiceJobs;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,8 +41,10 @@ final class Replication implements Raft.Events {
     final Raft raft;
     final Applier applier;
     final Reporter reporter;
+    final Reproducer reproducer;
     final ClockSearch clockSearch;
     private final Node node;
+    private final ServiceJobs jobs;
     private final EarlyCommands early;
     private @Nullable Certifier certifier;
     private @Nullable Proposer proposer;
@@ -49,10 +53,11 @@ final class Replication implements Raft.Events {
     private boolean draining;
     private boolean abstaining;
 
-    Replication(Node node) throws IOException {
+    Replication(Node node, ServiceJobs jobs) throws IOException {
         Checkpoints checkpoints = new Checkpoints(node.host());
         AppliedBlock base = Applier.blockOf(checkpoints.recover());
         this.node = node;
+        this.jobs = jobs;
         this.early = new EarlyCommands(node.memory());
         this.ledger = new Ledger(node.settings(), base);
         this.catalogs = new Catalogs(node, ledger);
@@ -60,9 +65,10 @@ final class Replication implements Raft.Events {
         this.horizon = new Horizon(node, leaders);
         this.frames = new Frames(node, horizon);
         this.reporter = new Reporter(node, ledger, horizon);
+        this.reproducer = new Reproducer(node, ledger, catalogs, jobs);
         this.replies = new Replies(node, leaders, -1);
         this.raft = Raft.open(node.settings(), node.host(), Applier.positionOf(base), this);
-        this.applier = new Applier(node, ledger, catalogs, checkpoints, raft, reporter::rebuilt);
+        this.applier = new Applier(node, ledger, catalogs, checkpoints, raft, jobs, this::rebuilt);
         node.timers().refresh();
         this.clockSearch = new ClockSearch(node);
     }
@@ -107,20 +113,33 @@ final class Replication implements Raft.Events {
     }
 
     /** The first half of a turn: takes in what consensus has decided. */
-    void absorb(Chains chains, Tokens tokens) {
+    void absorb(Chains chains) {
         horizon.hearTerm(raft.term());
         applier.history().trim(ledger.certified().height());
         applier.catchUp();
+        if (!applier.isRebuilding()) {
+            reproducer.turn();
+        }
         certify();
         if (certifier != null
                 && proposer == null
                 && ledger.certified().header().term() == ledTerm
                 && clockSearch.settle(ledger.tip().header())) {
             proposer = new Proposer(
-                    new Proposer.Parts(node, ledger, raft, catalogs, chains, tokens, leaders),
+                    new Proposer.Parts(node, ledger, raft, catalogs, chains, jobs, leaders),
                     horizon,
                     frames,
-                    applier::append);
+                    new Proposer.Events() {
+                        @Override
+                        public void logged(BlockRun.Finished block, long payloadBytes) {
+                            applier.append(block, payloadBytes);
+                        }
+
+                        @Override
+                        public void outvoted() {
+                            applier.diverge();
+                        }
+                    });
             replies = proposer.replies();
             early.drainTo(this::receive);
         }
@@ -128,7 +147,7 @@ final class Replication implements Raft.Events {
 
     /** The second half: proposes, replicates, and tells the others. */
     void emit() {
-        if (proposer != null) {
+        if (proposer != null && applier.hasState()) {
             proposer.cut();
         }
         applier.turn();
@@ -162,7 +181,7 @@ final class Replication implements Raft.Events {
 
     @Override
     public void truncated(long firstRemovedIndex) {
-        ledger.truncateFrom(firstRemovedIndex);
+        applier.truncateFrom(firstRemovedIndex);
     }
 
     @Override
@@ -193,6 +212,11 @@ final class Replication implements Raft.Events {
         }
     }
 
+    private void rebuilt() {
+        reporter.rebuilt();
+        reproducer.reset();
+    }
+
     private void certify() {
         if (applier.isRebuilding()) {
             return;
@@ -203,7 +227,12 @@ final class Replication implements Raft.Events {
             certifier.certify(raft.commitIndex());
         }
         node.counters().add(Counter.BLOCKS_CERTIFIED, ledger.certified().height() - before);
-        if (reporter.hasDiverged() || (certifier != null && certifier.isOutvoted())) {
+        // A replica that is alone has no peer to rebuild from, and its log is all that says what its state should be.
+        boolean damaged = ledger.isDamaged() && node.topology().voting() > 1;
+        if (damaged
+                || reproducer.isOutvoted()
+                || reporter.hasDiverged()
+                || (certifier != null && certifier.isOutvoted())) {
             applier.diverge();
         }
     }

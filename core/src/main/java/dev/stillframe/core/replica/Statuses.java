@@ -85,7 +85,7 @@ final class Statuses {
                 && replication.horizon.isInTouch()
                 && replication.frames.isPrompt()
                 && replication.ledger.hasSealed(replication.frames.stable() - Seals.IDLE_MICROS)
-                && replication.catalogs.of(replication.ledger.tip().state()) != null;
+                && replication.catalogs.of(replication.ledger.newestState()) != null;
     }
 
     private static Map<String, Long> gauges(Node node, Protocols protocols) {
@@ -102,8 +102,11 @@ final class Statuses {
         gauges.put("result_cache_bytes", protocols.chains.resultBytes());
         protocols.feeds.gauges(gauges::put);
         gauges.put("feed_subscribers", (long) protocols.feedServer.subscribers());
-        gauges.put("state_bytes", ledger.tip().state().bytes());
+        gauges.put("state_bytes", ledger.newestState().bytes());
         gauges.put("snapshots", ledger.tip().height() - ledger.oldest().height() + 1);
+        gauges.put("unapplied_bytes", ledger.unappliedBytes());
+        gauges.put(
+                "quarantined_calls", (long) protocols.serviceJobs.quarantine().size());
         gauges.put("snapshot_bytes", ledger.retainedBytes());
         gauges.put("idempotency_bytes", ledger.tip().header().tally().keyBytes());
         gauges.put("call_bytes", node.memory().heldBytes());
@@ -136,9 +139,9 @@ final class Statuses {
                     .forEach(group -> warnings.add("it does not hear " + Topology.groupName(group)
                             + ", so replies do not wait for it, and reads that touch both may be refused"));
             proposer.warnings().forEach(warnings::add);
-            leftovers(replication.ledger.tip().state()).distinct().forEach(warnings::add);
+            leftovers(replication.ledger.newestState()).distinct().forEach(warnings::add);
         }
-        if (replication.ledger.tip().state().bytes()
+        if (replication.ledger.newestState().bytes()
                 > node.settings().heapShareBytes(Limit.STATE_HEAP_PERCENT) / 10 * 9) {
             warnings.add("its state is within a tenth of the memory limit ("
                     + node.limits().describe(Limit.STATE_HEAP_PERCENT) + ")");

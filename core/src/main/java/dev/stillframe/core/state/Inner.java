@@ -1,5 +1,7 @@
 package dev.stillframe.core.state;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** Children, and a page of the separators between them. Child {@code i} holds the keys below separator {@code i}. */
 final class Inner extends Subtree {
     static final int MAX_CHILDREN = 16;
+
+    private static final VarHandle PREIMAGE = findPreimage();
 
     final Subtree[] children;
 
@@ -110,11 +114,19 @@ final class Inner extends Subtree {
         return new Inner(Page.of(rows), merged);
     }
 
+    private static VarHandle findPreimage() {
+        try {
+            return MethodHandles.lookup().findVarHandle(Inner.class, "preimage", byte[].class);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("the field is there", e);
+        }
+    }
+
     private Inner nextVersion() {
         Inner next = new Inner(page, children.clone(), true);
         next.unchangedBytes = bytes();
-        next.preimage = preimage;
-        preimage = null;
+        // Two threads may edit versions that share this node, and only one of them may have the array.
+        next.preimage = (byte[]) PREIMAGE.getAndSet(this, (byte[]) null);
         return next;
     }
 

@@ -37,7 +37,7 @@ public final class Snapshot implements Rows {
         return RowEstimate.of(root, from, to);
     }
 
-    /** One thread at a time may edit the versions of one tree. */
+    /** Any thread may edit a version, also while others edit theirs. */
     public Draft edit() {
         return edit(true);
     }

@@ -6,11 +6,16 @@ import dev.stillframe.core.message.Triage;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.HeapBytes;
+import org.jspecify.annotations.Nullable;
 
 /** Something that only a group's leader can do. */
 public sealed interface Command {
     /** A client's update, addressed to one shard. */
-    record Call(Request request) implements Command {}
+    record Call(Request request, @Nullable Parsed parsed) implements Command {
+        public Call(Request request) {
+            this(request, null);
+        }
+    }
 
     /** Commits a block, so that its stamp is later than every update acknowledged so far. */
     record Barrier() implements Command {}
@@ -29,7 +34,7 @@ public sealed interface Command {
 
     static Command read(Decoder in) {
         return switch (in.below(6)) {
-            case 0 -> new Call(Request.parse(in));
+            case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
             case 1 -> new Barrier();
             case 2 -> new Install(Release.read(in), in.bytes());
             case 3 -> new Activate(Release.read(in));
@@ -40,7 +45,13 @@ public sealed interface Command {
 
     default void write(Encoder out) {
         switch (this) {
-            case Call call -> call.request().write(out.u8(0));
+            case Call call -> {
+                call.request().write(out.u8(0));
+                out.bool(call.parsed() != null);
+                if (call.parsed() != null) {
+                    call.parsed().write(out);
+                }
+            }
             case Barrier _ -> out.u8(1);
             case Install install -> {
                 install.release().write(out.u8(2));

@@ -1,21 +1,48 @@
 package dev.stillframe.core.submit;
 
 import dev.stillframe.core.block.Identity;
+import dev.stillframe.core.block.ReadFrame;
+import dev.stillframe.core.call.Answer;
+import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.call.Heights;
+import dev.stillframe.core.call.Json;
 import dev.stillframe.core.call.Response;
+import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.link.LinkMessage;
 import dev.stillframe.core.link.Tag;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's reply to a {@link Forward}.
  *
  * @param stamp that of the block that holds the command, or 0 if this leader refused it. A leader refuses only once it
  *     knows that no earlier term's copy took effect
+ * @param response for a client's update that ran, only its result or what it threw
+ * @param place where that update ran, from which the sender writes the rest of the reply
  */
-public record Settled(Identity.Attempt attempt, long term, long stamp, Response response) implements LinkMessage {
+public record Settled(
+        Identity.Attempt attempt,
+        long term,
+        long stamp,
+        Response response,
+        @Nullable Place place) implements LinkMessage {
+    /** An update's height, and where its reads ran if it made any. */
+    public record Place(long height, @Nullable ReadFrame reads) {}
+
+    public Settled(Identity.Attempt attempt, long term, long stamp, Response response) {
+        this(attempt, term, stamp, response, null);
+    }
+
     public static Settled read(Decoder in) {
-        return new Settled(Identity.Attempt.read(in), in.varint(), in.i64(), Response.read(in));
+        return new Settled(
+                Identity.Attempt.read(in),
+                in.varint(),
+                in.i64(),
+                Response.read(in),
+                in.bool() ? new Place(in.varint(), ReadFrame.readOptional(in)) : null);
     }
 
     @Override
@@ -26,5 +53,34 @@ public record Settled(Identity.Attempt attempt, long term, long stamp, Response 
     @Override
     public void write(Encoder out) {
         Response.write(response, attempt.writeTo(out).varint(term).i64(stamp));
+        out.bool(place != null);
+        if (place != null) {
+            ReadFrame.writeOptional(place.reads(), out.varint(place.height()));
+        }
+    }
+
+    /** What the client is told. */
+    Response reply(int group, Tokens tokens) {
+        Place where = place;
+        if (where == null) {
+            return response;
+        }
+        Json.Writer position = out -> {
+            Heights heights = new Heights(0);
+            heights.add(group, where.height());
+            tokens.writeJson(heights, stamp, out);
+            if (where.reads() != null) {
+                where.reads().writeJson(out);
+            }
+        };
+        return switch (response) {
+            case Failure thrown -> thrown.at(position);
+            case Answer result ->
+                new Answer(Json.object(out -> {
+                    out.writeFieldName("result");
+                    out.writeRawValue(new String(result.json(), StandardCharsets.UTF_8));
+                    position.write(out);
+                }));
+        };
     }
 }

@@ -8,6 +8,7 @@ import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Horizon;
 import dev.stillframe.core.frame.Leaders;
+import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.link.Route;
 import dev.stillframe.core.node.Node;
 import java.util.ArrayList;
@@ -61,6 +62,7 @@ public final class Submissions {
     }
 
     private final Node node;
+    private final Tokens tokens;
     private final Leaders leaders;
     private final Horizon horizon;
     private final IntUnaryOperator steadyReplicas;
@@ -73,9 +75,10 @@ public final class Submissions {
     private int rotation;
 
     /** {@code steadyReplicas} gives the replica of each group that this node fetches from. */
-    public Submissions(Node node, Leaders leaders, Horizon horizon, IntUnaryOperator steadyReplicas) {
+    public Submissions(Node node, Tokens tokens, Leaders leaders, Horizon horizon, IntUnaryOperator steadyReplicas) {
         this.steadyReplicas = steadyReplicas;
         this.node = node;
+        this.tokens = tokens;
         this.leaders = leaders;
         this.horizon = horizon;
         this.nextNumber = node.host().random().nextLong();
@@ -116,7 +119,7 @@ public final class Submissions {
         Submission submission = open.get(settled.attempt().number());
         if (submission != null && (settled.stamp() > 0 || settled.term() == submission.term)) {
             traffic.settled(submission.group);
-            end(settled.attempt().number(), settled.response(), settled.stamp());
+            end(settled.attempt().number(), settled.reply(submission.group, tokens), settled.stamp());
         }
     }
 

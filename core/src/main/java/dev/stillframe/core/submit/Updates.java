@@ -5,16 +5,19 @@ import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
+import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Catalogs;
-import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
-import dev.stillframe.core.run.Arguments;
+import dev.stillframe.core.wire.HeapBytes;
+import dev.stillframe.core.work.ServiceJobs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes clients' updates: checks each, finds its shard, and submits it to that group's leader. */
 public final class Updates {
@@ -24,13 +27,19 @@ public final class Updates {
     /** These are bounded by their number alone, so that large ones cannot crowd them out. */
     private static final int SMALL_ARGUMENT_BYTES = 1024;
 
+    /** A longer argument is not sent in both its forms, and its leader parses it again. */
+    private static final int SENT_PARSED_BYTES = 4096;
+
     private static final int MOST_KEY_CHARS = 255;
     private static final long CATCH_UP_MICROS = 500_000;
 
-    /** An update that this node could not place, perhaps because it has yet to hear of a deployment. */
-    private record Unplaced(Request request, long after, long arrivedAt, long deadlineAt, Consumer<Response> done) {}
+    private record Open(Request request, long after, long arrivedAt, long deadlineAt, Consumer<Response> done) {}
+
+    /** An update that some code refused, perhaps because this node has yet to hear of a deployment. */
+    private record Unplaced(Open update, Catalog catalog, Failure failure) {}
 
     private final Node node;
+    private final Parser parser;
     private final Ledger ledger;
     private final Catalogs catalogs;
     private final Frames frames;
@@ -38,8 +47,16 @@ public final class Updates {
     private final Submissions submissions;
     private final List<Unplaced> unplaced = new ArrayList<>();
 
-    public Updates(Node node, Ledger ledger, Catalogs catalogs, Frames frames, Tokens tokens, Submissions submissions) {
+    public Updates(
+            Node node,
+            ServiceJobs jobs,
+            Ledger ledger,
+            Catalogs catalogs,
+            Frames frames,
+            Tokens tokens,
+            Submissions submissions) {
         this.node = node;
+        this.parser = new Parser(node, jobs, catalogs);
         this.ledger = ledger;
         this.catalogs = catalogs;
         this.frames = frames;
@@ -47,7 +64,8 @@ public final class Updates {
         this.submissions = submissions;
     }
 
-    public void submit(Request request, Consumer<Response> done) {
+    /** {@code parsed} is null unless a lane has parsed the update already. */
+    public void submit(Request request, @Nullable Parsed parsed, Consumer<Response> done) {
         try {
             String key = request.idempotencyKey();
             if (key != null && (key.isEmpty() || key.length() > MOST_KEY_CHARS)) {
@@ -55,12 +73,16 @@ public final class Updates {
             }
             long after = tokens.frameOf(request.token());
             node.clock().hearToken(after);
-            Unplaced update =
-                    new Unplaced(request, after, node.now(), node.now() + request.allowedMicros(node.limits()), done);
-            if (!place(update)) {
-                refuseIf(unplaced.size() >= MOST_OPEN);
-                unplaced.add(update);
+            Open update = new Open(request, after, node.now(), node.now() + request.allowedMicros(node.limits()), done);
+            if (parsed != null) {
+                forward(update, parsed);
+                return;
             }
+            int bytes = request.argument().length;
+            refuseIf(unplaced.size() + parser.count() >= 2 * MOST_OPEN
+                    || (bytes > SMALL_ARGUMENT_BYTES
+                            && (parser.bytes() > mostBytes() || !node.memory().hasRoom(HeapBytes.of(bytes)))));
+            parse(update);
         } catch (Refusal e) {
             done.accept(e.failure());
         }
@@ -70,54 +92,76 @@ public final class Updates {
         if (!unplaced.isEmpty()) {
             List<Unplaced> waiting = List.copyOf(unplaced);
             unplaced.clear();
-            waiting.stream().filter(update -> !place(update)).forEach(unplaced::add);
+            waiting.forEach(this::reconsider);
         }
+        parser.turn();
     }
 
     public int count() {
-        return unplaced.size() + submissions.count();
+        return unplaced.size() + parser.count() + submissions.count();
     }
 
-    /** Returns false if it is too early to tell. */
-    private boolean place(Unplaced update) {
-        Request request = update.request();
-        try {
-            Shard shard = Arguments.bind(request, catalogs.newest(), node.limits(), node.group())
-                    .shard();
-            Command call = new Command.Call(request.to(shard.name()));
-            refuseIf((request.argument().length > SMALL_ARGUMENT_BYTES && !hasRoom(shard.group(), call.bytes()))
-                    || (submissions.count() >= MOST_OPEN && submissions.count(shard.group()) >= MOST_OPEN / 2));
-            submissions.submit(
-                    shard.group(),
-                    call,
-                    update.after(),
-                    update.deadlineAt(),
-                    (response, _) -> update.done().accept(response));
-        } catch (Refusal e) {
-            long frame = Math.max(frames.stable(), update.after());
-            boolean current = frames.isPrompt()
-                    && ledger.hasSealed(frame)
-                    && catalogs.of(ledger.tip().state()) != null;
-            if (current || e.failure().code() == Code.OVERLOADED) {
-                update.done().accept(e.failure());
-            } else if (node.timers().isDue(giveUpAt(update))) {
-                update.done()
-                        .accept(new Failure(
-                                Code.UNAVAILABLE,
-                                node.topology().nodeName(node.self()) + " trails its group, and as far as it knows "
-                                        + e.getMessage()));
+    private void parse(Open update) {
+        parser.add(update.request(), parsing -> {
+            if (parsing.parsed != null) {
+                forward(update, parsing.parsed);
             } else {
-                return false;
+                reconsider(new Unplaced(update, parsing.catalog, Objects.requireNonNull(parsing.failure)));
             }
+        });
+    }
+
+    private void forward(Open update, Parsed parsed) {
+        Request request = update.request();
+        boolean small = Math.max(request.argument().length, parsed.argument().length) <= SENT_PARSED_BYTES;
+        Command call = new Command.Call(request.to(parsed.shard()), small ? parsed : null);
+        try {
+            refuseIf((request.argument().length > SMALL_ARGUMENT_BYTES && !hasRoom(parsed.group(), call.bytes()))
+                    || (submissions.count() >= MOST_OPEN && submissions.count(parsed.group()) >= MOST_OPEN / 2));
+        } catch (Refusal e) {
+            update.done().accept(e.failure());
+            return;
         }
-        return true;
+        submissions.submit(
+                parsed.group(),
+                call,
+                update.after(),
+                update.deadlineAt(),
+                (response, _) -> update.done().accept(response));
+    }
+
+    /** A refusal stands once this node knows that it came from the code which the caller may expect. */
+    private void reconsider(Unplaced refused) {
+        Open update = refused.update();
+        Catalog newest = catalogs.of(ledger.newestState());
+        if (newest != null && newest != refused.catalog()) {
+            parse(update);
+        } else if ((newest != null && isCurrent(update)) || refused.failure().code() == Code.OVERLOADED) {
+            update.done().accept(refused.failure());
+        } else if (node.timers().isDue(giveUpAt(update))) {
+            update.done()
+                    .accept(new Failure(
+                            Code.UNAVAILABLE,
+                            node.topology().nodeName(node.self()) + " trails its group, and as far as it knows "
+                                    + refused.failure().message()));
+        } else {
+            unplaced.add(refused);
+        }
+    }
+
+    private boolean isCurrent(Open update) {
+        return frames.isPrompt() && ledger.hasSealed(Math.max(frames.stable(), update.after()));
+    }
+
+    private long mostBytes() {
+        return Math.min(
+                node.settings().heapBytes() / 100 * MOST_OPEN_HEAP_PERCENT,
+                node.memory().largeBytes() / 3);
     }
 
     /** A group that is down may fill its own share, and no other group's. */
     private boolean hasRoom(int group, long bytes) {
-        long mostBytes = Math.min(
-                node.settings().heapBytes() / 100 * MOST_OPEN_HEAP_PERCENT,
-                node.memory().largeBytes() / 3);
+        long mostBytes = mostBytes();
         return node.memory().hasRoom(bytes)
                 && (submissions.bytes() <= mostBytes
                         || submissions.bytes(group)
@@ -125,8 +169,8 @@ public final class Updates {
     }
 
     /** Loading code ends soon by itself. Catching up may take long, so the client had better try another node. */
-    private long giveUpAt(Unplaced update) {
-        boolean loading = catalogs.of(ledger.tip().state()) == null;
+    private long giveUpAt(Open update) {
+        boolean loading = catalogs.of(ledger.newestState()) == null;
         return loading ? update.deadlineAt() : Math.min(update.deadlineAt(), update.arrivedAt() + CATCH_UP_MICROS);
     }
 

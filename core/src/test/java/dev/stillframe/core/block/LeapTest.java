@@ -11,7 +11,6 @@ import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Header;
 import dev.stillframe.core.state.Snapshot;
-import dev.stillframe.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -81,13 +80,16 @@ class LeapTest {
 
     /** Applies a block as a follower does, and returns up to when it takes attempts for expired. */
     private long commit(long microsLater, Item... items) {
-        Encoder encoded = new Encoder();
-        List.of(items).forEach(item -> Item.write(item, encoded));
-        byte[] payload = new Block(tip.stamp() + microsLater, 0, HOUR, List.of()).payloadWith(items.length, encoded);
-        Block block = Block.parse(payload);
-        BlockRun run = new BlockRun(SETTINGS, tip, 1, block, Catalog.EMPTY);
-        block.items().forEach(run::apply);
-        tip = run.finish(payload).applied();
+        var commands = new Commands(Header.FORMAT, tip.stamp() + microsLater, 0, HOUR, List.of());
+        BlockRun run = new BlockRun(SETTINGS, tip, 1, commands, Catalog.EMPTY);
+        for (Item item : items) {
+            if (item instanceof Item.Update update) {
+                run.commit(update, null);
+            } else {
+                run.apply(item);
+            }
+        }
+        tip = run.finish().applied();
         return run.expiredUpTo();
     }
 }

@@ -72,37 +72,6 @@ class ElectionTest {
     }
 
     @Test
-    void longWorkThatWasAnnouncedCausesNoElectionOnTheLeaderOrItsFollowers() {
-        Group group = Group.running(3);
-        group.raft(0).warnOfSilence();
-        group.machine(0).pause(2_000);
-        group.run(2_000);
-        group.machine(1).pause(2_000);
-        group.machine(2).pause(2_000);
-        group.work(5_000);
-
-        assertThat(group.leaderIndex()).isZero();
-        assertThat(group.referee.elections()).isOne();
-    }
-
-    @Test
-    void aWarningOfSilenceEndsWithItsTurnAndSparesNoDeadLeader() {
-        Group frozen = Group.running(3);
-        frozen.raft(0).warnOfSilence();
-        frozen.machine(0).pause(10);
-        frozen.run(11);
-        frozen.machine(0).pause(5_000);
-        assertThat(frozen.millisToCommit()).isLessThan(450);
-
-        Group killed = Group.running(3);
-        killed.raft(0).warnOfSilence();
-        killed.machine(0).pause(5_000);
-        killed.run(100);
-        killed.machine(0).kill();
-        assertThat(killed.millisToCommit()).isLessThan(100);
-    }
-
-    @Test
     void aLongPauseOfTheWholeMachineCausesNoElection() {
         Group group = Group.running(3);
         group.machines.forEach(each -> each.pause(5_050 - 25L * each.index));

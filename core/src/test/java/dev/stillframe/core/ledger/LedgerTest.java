@@ -147,7 +147,8 @@ class LedgerTest {
 
     private static AppliedBlock block(long height, long stamp, long copiedBytes) {
         byte[] none = new byte[Sha256.BYTES];
-        Header header = Header.ofCommands(height, 1, stamp, Tally.ZERO, none, none, none);
-        return new AppliedBlock(header, header.digest(), Snapshot.EMPTY, Changes.NONE, copiedBytes);
+        Header header = Header.ofCommands(height, 1, stamp, Tally.ZERO, none, none, Snapshot.EMPTY.rootHash());
+        return AppliedBlock.of(
+                header, Changes.NONE, Changes.NONE, new AppliedBlock.Outcome(Snapshot.EMPTY, copiedBytes));
     }
 }

@@ -66,7 +66,7 @@ public final class Reports {
 
     void nodes(Consumer<Reply> done) {
         int lanes = calls.get().lanes();
-        aside.reply(() -> NodesJson.render(config, id, lanes), done);
+        aside.reply(() -> NodesJson.render(config.get(), id, lanes), done);
     }
 
     /** It gives no reason, because it needs no key. */

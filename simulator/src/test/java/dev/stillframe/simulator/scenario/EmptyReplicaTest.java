@@ -45,13 +45,13 @@ class EmptyReplicaTest {
     }
 
     @Test
-    void itTakesAPeersStateInPlaceOfALongLogWhileUpdatesGoOn() {
+    void itCatchesUpWithALongLogWhileUpdatesGoOn() {
         commit(1_100);
         Machine victim = wipeFollower();
         commit(200);
 
         assertThat(victim.replica().isReady()).isTrue();
-        assertThat(victim.replica().counters().get(Counter.STATE_TRANSFERS)).isEqualTo(1);
+        assertThat(victim.replica().counters().get(Counter.BLOCKS_REPRODUCED)).isLessThanOrEqualTo(200);
         assertThat(stage.read(victim.node(), "shop.get", "{}").outcome()).isEqualTo("200");
         stage.assertUnharmed();
     }

@@ -13,6 +13,7 @@ import dev.stillframe.core.link.Tag;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.work.Suspicion;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
@@ -121,6 +122,10 @@ class LinkMessageFuzzTest {
                 }
             }
         });
+        // Code takes no time here, so no run is ever long.
+        var suspicion = new Encoder();
+        new Suspicion(1, Suspicion.Stage.RUNNING).write(suspicion);
+        recent.put(Tag.SUSPICION, new ArrayDeque<>(List.of(new Sent(0, 1, suspicion.toBytes()))));
         cluster.machine(0).replica().survey().poll();
         Machine blank = cluster.machine(3 + (cluster.awaitLeader(1).node() + 1) % 3);
         int trailing = (cluster.awaitLeader(0).node() + 1) % 3;

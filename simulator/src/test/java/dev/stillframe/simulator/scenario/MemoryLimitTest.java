@@ -164,13 +164,10 @@ class MemoryLimitTest {
     }
 
     @Test
-    void onlyALongUpdateMakesItsLeaderWarnTheFollowers() {
-        stage.update(0, "shop.fill", fill(0, 1_000, 10)).result();
-        assertThat(stage.count(Counter.LONG_RUNS)).isZero();
-
+    void aLongUpdateCostsNoElection() {
         stage.update(0, "shop.fill", fill(0, 20_000, 10)).result();
         assertThat(stage.update(0, "shop.recount", "{}").outcome()).isEqualTo("20000");
-        assertThat(stage.count(Counter.LONG_RUNS)).isEqualTo(2);
+        assertThat(stage.count(Counter.ELECTIONS_WON)).isOne();
         stage.assertUnharmed();
     }
 

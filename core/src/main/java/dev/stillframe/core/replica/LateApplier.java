@@ -1,0 +1,71 @@
+package dev.stillframe.core.replica;
+
+import dev.stillframe.core.block.BlockRun;
+import dev.stillframe.core.ledger.AppliedBlock;
+import dev.stillframe.core.ledger.Ledger;
+import dev.stillframe.core.node.Node;
+import dev.stillframe.core.work.Guard;
+import dev.stillframe.core.work.ServiceJobs;
+
+/**
+ * Applies a follower's blocks many at a time, on the service worker. The upper nodes of the tree are then copied and hashed
+ * once for all of them, and the root that results is compared with the log's.
+ */
+final class LateApplier {
+    /** So little that whoever needs a state sooner, such as a new leader, waits a few milliseconds at most. */
+    private static final long DUE_BYTES = 128 << 10;
+
+    private static final long DUE_HEIGHTS = 256;
+    private static final long DUE_MICROS = 1_000_000;
+
+    /** With this much to apply, a replica takes no more blocks from its log. */
+    private static final long MOST_BYTES = 2 << 20;
+
+    private static final long MOST_HEIGHTS = 4 * DUE_HEIGHTS;
+
+    private final Node node;
+    private final Ledger ledger;
+    private final ServiceJobs jobs;
+    private boolean running;
+    private long currentAt;
+
+    LateApplier(Node node, Ledger ledger, ServiceJobs jobs) {
+        this.node = node;
+        this.ledger = ledger;
+        this.jobs = jobs;
+    }
+
+    boolean isFull() {
+        return ledger.unappliedBytes() >= MOST_BYTES || ledger.unappliedHeights() >= MOST_HEIGHTS;
+    }
+
+    void turn() {
+        if (ledger.unappliedHeights() == 0) {
+            currentAt = node.now();
+        } else if (!running
+                && (ledger.unappliedBytes() >= DUE_BYTES
+                        || ledger.unappliedHeights() >= DUE_HEIGHTS
+                        || node.now() - currentAt >= DUE_MICROS)) {
+            start(ledger.tip());
+        }
+    }
+
+    private void start(AppliedBlock block) {
+        AppliedBlock.Application application = block.application();
+        boolean roomy = BlockRun.isRoomy(node.settings(), application.base());
+        running = true;
+        currentAt = node.now();
+        jobs.submit(new ServiceJobs.Job<AppliedBlock.Outcome>() {
+            @Override
+            public AppliedBlock.Outcome run(Guard guard) {
+                return application.run(roomy);
+            }
+
+            @Override
+            public void done(AppliedBlock.Outcome outcome) {
+                running = false;
+                block.take(outcome);
+            }
+        });
+    }
+}
