@@ -13,6 +13,10 @@ import java.util.List;
 
 /** Reads and checks {@code cluster.toml}. {@link ClusterFileText} writes it. */
 public final class ClusterFile {
+    /** Limits of mechanisms that are gone. An earlier release's file may set them, to no effect. */
+    private static final List<String> RETIRED_LIMITS = List.of(
+            "row_cache_heap_percent", "table_copy_heap_percent", "result_cache_heap_percent", "pooled_read_groups");
+
     public static final String NAME = "cluster.toml";
 
     static final int MAX_PORT = 65_535;
@@ -58,6 +62,7 @@ public final class ClusterFile {
                 limits = limits.with(limit, table.number(limit.key(), 1, maximum(limit)));
             }
         }
+        RETIRED_LIMITS.stream().filter(table::has).forEach(key -> table.number(key, 1, Integer.MAX_VALUE));
         table.done();
         return limits;
     }

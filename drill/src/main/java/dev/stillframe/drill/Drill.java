@@ -102,7 +102,7 @@ public final class Drill implements AutoCloseable {
         long fromMicros = Time.nowMicros();
         recovers(() -> load.playDuring(options.callsPerSecond(), faults));
         options.progress().accept("the load has ended");
-        options.progress().accept("the nodes that are up have pooled " + pooledReads() + " reads since they started");
+        options.progress().accept("the nodes that are up have relayed " + relayedReads() + " reads since they started");
         return new Span(fromMicros, Time.nowMicros());
     }
 
@@ -212,10 +212,10 @@ public final class Drill implements AutoCloseable {
         return new History(setup, recorder.operations(), logs.blocks(newestFrame()), circumstances);
     }
 
-    private long pooledReads() {
+    private long relayedReads() {
         return admin.status().stream()
                 .mapToLong(status ->
-                        status.json().path("counters").path("reads_pooled").asLong())
+                        status.json().path("counters").path("reads_relayed").asLong())
                 .sum();
     }
 

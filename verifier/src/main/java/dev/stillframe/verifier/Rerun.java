@@ -11,26 +11,34 @@ import dev.stillframe.core.chain.Chain;
 import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.chain.Conclusion;
 import dev.stillframe.core.chain.Extras;
+import dev.stillframe.core.chain.Footprint;
+import dev.stillframe.core.chain.GroupState;
 import dev.stillframe.core.chain.Lookup;
 import dev.stillframe.core.chain.Question;
 import dev.stillframe.core.chain.Source;
 import dev.stillframe.core.chain.Terms;
 import dev.stillframe.core.chain.Trail;
-import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.host.ServiceLog;
+import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.metrics.Counters;
 import dev.stillframe.core.proof.Proof;
 import dev.stillframe.core.run.Arguments;
 import dev.stillframe.core.run.Budget;
+import dev.stillframe.core.state.Entry;
+import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.MalformedException;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a read again, with the code that a node runs it with, on nothing but proven rows. */
@@ -60,7 +68,7 @@ final class Rerun implements Source {
     Chain run(Proof.Call call, long frame) throws InvalidProof {
         Request request =
                 Request.read(call.service(), call.method(), call.argument().getBytes(UTF_8), null);
-        Chain.Opening bind = catalog -> Arguments.bind(request, catalog, settings.limits(), settings.group());
+        Chain.Opening bind = catalog -> Arguments.bind(request, catalog, settings.limits(), Chains.homeGroup(settings));
         // Any release that knows the method will find its group, whose own release then takes over.
         opening = catalogs.values().stream()
                 .filter(catalog -> binds(bind, catalog))
@@ -69,12 +77,11 @@ final class Rerun implements Source {
         if (opening == Catalog.EMPTY) {
             throw refused("no release that the proof names takes this call of " + call.service() + "." + call.method());
         }
-        Chains chains = new Chains(settings, new Memory(settings), this, new Counters(), () -> 0, ServiceLog.STANDARD);
+        Chains chains = new Chains(
+                settings, this, new Footprint(settings.heapBytes()), new Counters(), () -> 0, ServiceLog.STANDARD);
         Terms terms = new Terms(frame, Long.MAX_VALUE, Trail.outside(call.caller()), Budget.of(settings.limits()));
-        Chain chain = chains.start(terms, Extras.NONE, bind, _ -> {});
-        while (gap == null && chains.hasWork()) {
-            chains.turn(0);
-        }
+        Chain chain = chains.start(terms, Extras.NONE, bind, () -> {});
+        chain.advance();
         if (gap != null) {
             throw new InvalidProof(gap);
         }
@@ -86,21 +93,34 @@ final class Rerun implements Source {
         return chain;
     }
 
+    @Override
+    public @Nullable GroupState stateOf(int number, long frame) {
+        ProvenGroup group = groups.get(number);
+        return group == null
+                ? null
+                : new GroupState(group.height(), catalog(group.rows().get(Deployment.key())));
+    }
+
+    @Override
+    public @Nullable Decoder find(int group, byte[] key, int length, long frame) {
+        return proven(group, rows -> {
+            byte[] value = rows.get(Arrays.copyOf(key, length));
+            return value == null ? NO_ROW : new Decoder(value);
+        });
+    }
+
+    @Override
+    public @Nullable List<Entry> scan(int group, Range range, long frame, long maxBytes) {
+        return proven(group, rows -> range.scan(rows, maxBytes));
+    }
+
     /** What the proof lacks is left unanswered. An exception would reach the service's code, which could catch it. */
     @Override
-    public void lookUp(Lookup lookup) {
-        String name = Topology.groupName(lookup.group().number());
-        ProvenGroup group = groups.get(lookup.group().number());
-        if (group == null) {
-            gap = "the read needs " + name + ", which the proof leaves out";
-            return;
-        }
-        try {
-            lookup.group().setHeight(group.height());
-            lookup.fillFrom(group.rows(), settings.self());
-        } catch (MalformedException e) {
-            gap = "the read needs rows of " + name + " that the proof leaves out";
-        }
+    public void fetch(Lookup lookup) {
+        String name = Topology.groupName(lookup.group());
+        gap = groups.containsKey(lookup.group())
+                ? "the read needs rows of " + name + " that the proof leaves out"
+                : "the read needs " + name + ", which the proof leaves out";
     }
 
     @Override
@@ -114,8 +134,8 @@ final class Rerun implements Source {
     }
 
     @Override
-    public boolean movesCalls() {
-        return false;
+    public void load(byte @Nullable [] deployment, long deadlineAt, Runnable loaded) {
+        throw new IllegalStateException("every release that a proof names is loaded before its read runs");
     }
 
     @Override
@@ -128,9 +148,13 @@ final class Rerun implements Source {
         return null;
     }
 
-    @Override
-    public boolean isSilent(int group) {
-        return false;
+    private <T> @Nullable T proven(int number, Function<Rows, T> look) {
+        ProvenGroup group = groups.get(number);
+        try {
+            return group == null ? null : look.apply(group.rows());
+        } catch (MalformedException _) {
+            return null;
+        }
     }
 
     private InvalidProof refused(String why) {

@@ -67,6 +67,12 @@ public final class Heights {
         return count;
     }
 
+    /** The group that was touched, if just one was, or else {@link Topology#NO_GROUP}. */
+    public int onlyGroup() {
+        int first = next(0);
+        return first >= 0 && next(first + 1) < 0 ? first : Topology.NO_GROUP;
+    }
+
     public long of(int group) {
         return marks[group] - 1;
     }

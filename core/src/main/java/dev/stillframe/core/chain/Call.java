@@ -1,9 +1,6 @@
 package dev.stillframe.core.chain;
 
-import dev.stillframe.api.Caller;
 import dev.stillframe.api.Pending;
-import dev.stillframe.core.app.Cost;
-import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Refusal;
@@ -11,58 +8,50 @@ import dev.stillframe.core.catalog.Invocation;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.run.Arguments;
 import dev.stillframe.core.run.Budget;
-import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One call in a chain's tree: its place on the path, what it waits for, and how it ended. */
-final class Call implements Pending<Object> {
+/** One call in a chain's tree: what lasts from one of its {@linkplain ReadRun runs} to the next. */
+final class Call implements Pending<Object>, Awaited {
+    private enum State {
+        /** It runs in the next pass in which what it awaits has finished. */
+        OPEN,
+        /** A replica of another group runs it. */
+        AWAY,
+        FINISHED,
+        /** It has finished, and so has every call below it. */
+        SETTLED,
+        /** It is no longer part of the chain. */
+        ABANDONED
+    }
+
     final Chain chain;
     final @Nullable Call parent;
-    final GroupView group;
-    Invocation invocation;
+    final Invocation invocation;
     final int depth;
-    final ReadRun run;
+
+    /** Its callees, in the order in which each of its runs asks for them. */
+    @Nullable
+    Call firstCallee;
+
+    @Nullable
+    Call nextSibling;
 
     /** How the caller's release reads the result, if that is not this call's release. */
     @Nullable
     Codec callersCodec;
 
-    /** What copying its argument used, which its caller pays in every run. */
+    /** The run that is under way, on whose behalf a callee's result is taken. */
     @Nullable
-    Cost argumentCost;
+    ReadRun run;
 
-    /** The list of calls that its caller waits for as one. */
+    /** How it ended where it went, if it has moved and that has come back. */
     @Nullable
-    Join join;
+    Conclusion concluded;
 
-    /** The call or join that halted its last run. */
-    @Nullable
-    Object awaited;
-
-    /** The next call that waits for the same {@link Lookup}. */
-    @Nullable
-    Call nextWaiter;
-
-    /** Set if its result is to be offered to the node's {@link Results}. */
-    Results.@Nullable Miss miss;
-
-    /** Set if it did not run, but took an earlier call's result. */
-    @Nullable
-    Lineage lineage;
-
-    /** Whether its caller had waited for a row before it made this call. */
-    final boolean startedLate;
-
-    boolean finished;
-    boolean moved;
-
-    /** What it and its callees read after it had moved, if the chain is proving. */
-    List<Reading> readAway = List.of();
+    /** Set in a chain that is traced. */
+    Trace.@Nullable Span span;
 
     @Nullable
     Object value;
@@ -76,52 +65,119 @@ final class Call implements Pending<Object> {
     long bytes;
     long heldBytes;
 
-    long startedAt;
-    long finishedAt;
-    private boolean abandoned;
+    /** The most that any one of its runs has kept, which is a part of {@link #heldBytes}. */
+    long runBytes;
 
-    Call(Chain chain, @Nullable Call parent, GroupView group, Invocation invocation) {
+    private State state = State.OPEN;
+
+    /** The callees that halted its last run. Null if a row did, which is always there by the next pass. */
+    private @Nullable Awaited awaited;
+
+    /** How many runs in a row have halted for want of something in one group, and that group. */
+    private int waits;
+
+    private int waitedGroup;
+
+    Call(Chain chain, @Nullable Call parent, Invocation invocation) {
         this.chain = chain;
         this.parent = parent;
-        this.group = group;
         this.invocation = invocation;
-        this.depth = 1 + (parent == null ? chain.terms().trail().hops().size() : parent.depth);
-        this.startedLate = parent != null && parent.run.hasWaitedForRow();
-        this.run = new ReadRun(this);
+        this.depth = 1 + (parent == null ? chain.terms.trail().hops().size() : parent.depth);
+    }
+
+    int group() {
+        return invocation.shard().group();
     }
 
     @Override
     public Object get() {
-        return Objects.requireNonNull(parent).run.await(this);
+        return callersRun().resultOf(this);
     }
 
-    /** False once nothing that it does can matter. */
-    boolean isLive() {
-        return !abandoned && chain.isRunning();
+    ReadRun callersRun() {
+        return Objects.requireNonNull(Objects.requireNonNull(parent).run);
     }
 
-    void wake() {
-        chain.chains().schedule(this);
+    @Override
+    public boolean isFinished() {
+        return state == State.FINISHED || state == State.SETTLED;
+    }
+
+    boolean isAway() {
+        return state == State.AWAY;
+    }
+
+    /** Makes its first run, unless it must first pass a gate. */
+    void begin() {
+        invocation.shard().countCall();
+        Extras extras = chain.extras;
+        if (extras.tracing()) {
+            span = new Trace.Span(chain.chains.clock.getAsLong());
+        }
+        if (extras.gate() != null && !hasMovedHere()) {
+            chain.await();
+            extras.gate().pass(group(), chain::arrived, chain::abort);
+        } else if (chain.isRunning()) {
+            new ReadRun(this).run();
+        }
+    }
+
+    /** Its part of a later pass. Callees go first, so that a caller finds their answers complete. */
+    void resume() {
+        boolean calleesSettled = true;
+        for (Call callee = firstCallee; callee != null; callee = callee.nextSibling) {
+            if (callee.state != State.SETTLED) {
+                callee.resume();
+                calleesSettled &= callee.state == State.SETTLED;
+            }
+        }
+        if (state == State.FINISHED && calleesSettled) {
+            state = State.SETTLED;
+        } else if (state == State.AWAY && concluded != null && chain.isRunning()) {
+            Moves.adopt(this, concluded);
+        } else if (state == State.OPEN && chain.isRunning() && (awaited == null || awaited.isFinished())) {
+            new ReadRun(this).run();
+        }
+    }
+
+    /** Notes why a run has halted, and returns how many in a row have now waited for that group. */
+    int waitFor(@Nullable Awaited callees, int group) {
+        awaited = callees;
+        waits = group == waitedGroup ? waits + 1 : 1;
+        waitedGroup = group;
+        return waits;
+    }
+
+    /** Whether it is the first call of a chain that runs here because it waited too often elsewhere. */
+    boolean hasMovedHere() {
+        return parent == null && chain.extras.moved();
+    }
+
+    /** Drops its callees, which the replica that it goes to will call again. */
+    void leave() {
+        abandonCallees();
+        state = State.AWAY;
     }
 
     void finish(@Nullable Object result, @Nullable Failure thrown) {
         value = result;
         failure = thrown;
-        finished = true;
-        boolean joined = join != null && join.countDown();
-        if (parent != null && (parent.awaited == this || (joined && parent.awaited == join))) {
-            parent.awaited = null;
-            parent.wake();
+        state = firstCallee == null ? State.SETTLED : State.FINISHED;
+        if (span != null) {
+            span.endedAt = chain.chains.clock.getAsLong();
         }
-        chain.finished(this);
+        chain.finished();
     }
 
-    /** The result of a finished call, as its caller's release reads it and out of any other caller's reach. */
+    /** The result of a finished call, as its caller's release reads it and out of any other run's reach. */
     @Nullable
     Object valueForCaller() {
         Codec codec = invocation.method().result();
         if (callersCodec != null) {
-            return callersCodec.fromBytes(encode(codec, value));
+            return callersCodec.fromBytes(invocation
+                    .shard()
+                    .program()
+                    .metered(Budget.of(chain.chains.limits).allowance(), () -> codec.toBytes(value)));
         }
         return codec.isShareable() ? value : codec.isolate(value);
     }
@@ -129,104 +185,20 @@ final class Call implements Pending<Object> {
     /** Works with the codec of its result, outside any run. */
     <T extends @Nullable Object> T convertResult(Function<Codec, T> work) throws Refusal {
         Codec codec = invocation.method().result();
-        return Arguments.convert(invocation.shard(), chain.limits(), Code.SERVICE_ERROR, () -> work.apply(codec));
+        return Arguments.convert(invocation.shard(), chain.chains.limits, Code.SERVICE_ERROR, () -> work.apply(codec));
     }
 
-    /** Takes the calls below this one out of the chain, as if they had never been made. */
-    void abandonCallees() {
-        for (Call callee : run.callees()) {
-            callee.abandonCallees();
-            callee.abandoned = true;
-            chain.forget(callee);
-        }
-        run.forget();
-    }
-
-    /** Lets go of all that it gathered. A lookup that is still under way would otherwise keep the whole tree alive. */
-    void discard() {
-        run.callees().forEach(Call::discard);
-        run.forget();
-        invocation = new Invocation(invocation.shard(), invocation.method(), null);
-        value = null;
-        awaited = null;
-        join = null;
-    }
-
+    /** Takes it and the calls below it out of the chain, as if they had never been made. */
     void abandon() {
         abandonCallees();
-        abandoned = true;
         chain.forget(this);
+        state = State.ABANDONED;
     }
 
-    /** Whether this call's method is already on its path, with an equal argument if it is recursive. */
-    boolean closesCycle() {
-        ServiceMethod method = invocation.method();
-        for (Call above = parent; above != null; above = above.parent) {
-            if (above.invocation.method() == method
-                    && above.invocation.shard() == invocation.shard()
-                    && (!method.recursive() || above.hop().equals(hop()))) {
-                return true;
-            }
+    private void abandonCallees() {
+        for (Call callee = firstCallee; callee != null; callee = callee.nextSibling) {
+            callee.abandon();
         }
-        Trail trail = chain.terms().trail();
-        return !trail.hops().isEmpty()
-                && (invocation.shard().name().equals(trail.updating())
-                        || trail.hops().contains(hop()));
-    }
-
-    /** The annotation that would allow this call, which closes a cycle, if one would. */
-    String cycleAdvice() {
-        if (invocation.shard().name().equals(chain.terms().trail().updating())) {
-            return " (an update that reads its own shard must be marked @ReadsOwnService)";
-        }
-        return invocation.method().recursive() ? "" : " (a read that walks a tree can be marked @Recursive)";
-    }
-
-    Stream<Reading> readings() {
-        return moved
-                ? readAway.stream()
-                : Stream.concat(
-                        run.lookups().stream().map(Reading::of),
-                        run.callees().stream().flatMap(Call::readings));
-    }
-
-    Caller caller() {
-        return parent == null
-                ? chain.terms().trail().caller()
-                : parent.invocation.shard().asCaller();
-    }
-
-    /** All that came before this call. */
-    Trail trail() {
-        Trail before = chain.terms().trail();
-        ArrayDeque<Question> hops = new ArrayDeque<>();
-        for (Call above = parent; above != null; above = above.parent) {
-            hops.addFirst(above.hop());
-        }
-        return new Trail(
-                caller(), Stream.concat(before.hops().stream(), hops.stream()).toList(), before.updating());
-    }
-
-    String path() {
-        String here = invocation.shard().name() + "." + invocation.method().name();
-        if (parent != null) {
-            return parent.path() + " > " + here;
-        }
-        return chain.terms().trail().hops().stream().map(hop -> hop + " > ").collect(Collectors.joining()) + here;
-    }
-
-    Question question() {
-        ServiceMethod method = invocation.method();
-        return new Question(invocation.shard().name(), method.name(), encode(method.argument(), invocation.argument()));
-    }
-
-    private byte[] encode(Codec codec, @Nullable Object object) {
-        return invocation.shard().program().metered(Budget.of(chain.limits()).allowance(), () -> codec.toBytes(object));
-    }
-
-    private Question hop() {
-        return invocation.method().recursive()
-                ? question()
-                : new Question(invocation.shard().name(), invocation.method().name(), new byte[0]);
+        firstCallee = null;
     }
 }

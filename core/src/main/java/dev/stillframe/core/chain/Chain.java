@@ -11,18 +11,20 @@ import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Invocation;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.run.Budget;
+import dev.stillframe.core.run.Logged;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One read's tree of calls. It ends once, when every call has finished or the first refusal has stuck. */
+/**
+ * One read's tree of calls, at one frame. It runs in <em>passes</em>. A pass runs every call that can run, each callee
+ * inside its caller, and notes what they lack. With every row at hand the first pass is the last. Otherwise the next
+ * begins once all that was noted has come, and runs only the calls that have not finished.
+ */
 public final class Chain {
     /** The first call, as a given release understands it. */
     @FunctionalInterface
@@ -30,47 +32,112 @@ public final class Chain {
         Invocation bind(Catalog catalog) throws Refusal;
     }
 
+    /** Where {@link #advance} has left it. */
+    public enum Progress {
+        /** It will call its waker. */
+        WAITING,
+        /** Every call has finished, or a refusal stands. */
+        ENDED,
+        /** It needs more effort than it was allowed, and cannot go on. */
+        TOO_LONG
+    }
+
     /** About what a call's own objects take. */
     private static final int CALL_BYTES = 256;
 
-    private final Chains chains;
-    private final View view;
-    private final Terms terms;
-    private final Extras extras;
+    /** About what the platform spends on a run, in steps. */
+    private static final int RUN_EFFORT = 100;
+
+    /** Groups disagree about a shard's place only while it moves, so a longer search is following guesses in a ring. */
+    private static final int MOST_REDIRECTIONS = 16;
+
+    final Chains chains;
+    final Terms terms;
+    final Extras extras;
+    final Lookups lookups;
+    final TouchedGroups groups;
+
     private final Opening opening;
-    private final Consumer<Chain> done;
+    private final Runnable wake;
     private final Budget spent = new Budget(0, 0, 0);
-    private final BitSet touched = new BitSet();
-    private final Heights heights;
-    private final boolean reusesResults;
-
-    /** The calls that have moved, and not yet concluded. */
-    int callsAway;
-
-    /** Set if the {@link Lookahead} is learning from it. */
-    Lookahead.@Nullable Lesson lesson;
+    private final Footprint.Share memory;
+    private final List<Logged> logged = new ArrayList<>(0);
 
     private @Nullable Call root;
     private @Nullable Failure refusal;
-    private int unfinished;
-    private int unconfirmed;
-    private boolean over;
-    private long heldBytes;
 
-    /** Whether it has a place in the {@link SlowLane}. */
-    boolean slow;
+    /** The fetches, moves and consensus rounds that the next pass needs. */
+    private int awaited;
 
-    Chain(View view, Terms terms, Extras extras, Opening opening, Consumer<Chain> done) {
-        this.chains = view.chains();
-        this.view = view;
-        view.enter();
+    private int unfinishedCalls;
+    private long effort;
+    private boolean tooLong;
+    private boolean ended;
+
+    Chain(Chains chains, Terms terms, Extras extras, Opening opening, Runnable wake) {
+        this.chains = chains;
         this.terms = terms;
         this.extras = extras;
         this.opening = opening;
-        this.done = done;
-        this.heights = new Heights(chains.groups());
-        this.reusesResults =
-                !extras.listsRows() && terms.trail().hops().isEmpty() && chains.groups() <= Lineage.MOST_GROUPS;
+        this.wake = wake;
+        this.memory = chains.footprint.share();
+        this.lookups = new Lookups(this);
+        this.groups = new TouchedGroups(this);
+    }
+
+    /** Runs service code for as long as it can. */
+    public Progress advance() {
+        while (awaited == 0 && !ended && !tooLong) {
+            // The pass counts as awaited, so that what arrives during it wakes nobody.
+            awaited++;
+            pass();
+            awaited--;
+            ended |= !tooLong && groups.areConfirmed() && (refusal != null || unfinishedCalls == 0);
+        }
+        if (!ended && !tooLong && !memory.settle()) {
+            abort(memory.full(path()));
+        }
+        return ended ? Progress.ENDED : tooLong ? Progress.TOO_LONG : Progress.WAITING;
+    }
+
+    /** Ends the chain at once, for a reason that does not depend on which code ran. */
+    public void abort(Failure failure) {
+        if (!ended) {
+            refusal = failure;
+            ended = true;
+            wake.run();
+        }
+    }
+
+    /** Why a group that it has entered is not answering, if one is not. */
+    public @Nullable String trouble() {
+        return groups.entered()
+                .mapToObj(chains.source::trouble)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Why its deadline was missed, as far as can be told. */
+    public Failure lateness() {
+        String trouble = trouble();
+        return trouble == null
+                ? new Failure(Code.DEADLINE, path() + " missed its deadline")
+                : new Failure(Code.UNAVAILABLE, path() + " ran out of time: " + trouble);
+    }
+
+    /** Gives back its memory and whatever of the budget it will not be charged for. A late answer then finds nothing. */
+    public void close() {
+        if (ended) {
+            logged.forEach(lines -> lines.writeTo(chains.log));
+        } else {
+            spend(-spent.subReads(), -spent.steps(), -spent.bytes());
+        }
+        ended = true;
+        root = null;
+        logged.clear();
+        lookups.clear();
+        memory.release();
     }
 
     public Terms terms() {
@@ -83,145 +150,184 @@ public final class Chain {
     }
 
     public Heights heights() {
-        return heights;
+        return groups.heights();
     }
 
     public long subReads() {
         return spent.subReads();
     }
 
+    /** Adds the groups that its calls have entered. Returns false if one has moved, and so may be in any. */
+    public boolean addEnteredGroups(BitSet entered) {
+        groups.entered().forEach(entered::set);
+        return !groups.hasCallsAway();
+    }
+
+    /** Every key and range that the calls of a proving chain read, wherever they ran. */
+    public List<Reading> readings() throws Refusal {
+        return lookups.readings();
+    }
+
     /** The answer's body: the result as JSON, then the other fields. */
     public byte[] toJson(Json.Writer fields) throws Refusal {
         Call first = first();
-        long mostBytes = chains.footprint().answerBytes();
+        long mostBytes = chains.footprint.answerBytes();
         byte[] json = first.convertResult(codec -> Json.objectWithin(mostBytes, out -> {
             out.writeFieldName("result");
             codec.writeJson(first.value, out);
             fields.write(out);
         }));
         if (json == null) {
-            throw new Refusal(Json.tooLong(first.path(), mostBytes));
+            throw new Refusal(Json.tooLong(path(), mostBytes));
         }
         return json;
     }
 
     public void writeTrace(@Nullable String traceparent, JsonGenerator out) throws IOException {
-        new Trace(chains.topology(), chains.self(), first().startedAt, out).write(first(), traceparent);
+        new Trace(chains.settings, heights(), first(), out).write(traceparent);
     }
 
-    /** Every key and range that the calls of a proving chain read, wherever they ran. */
-    public List<Reading> readings() throws Refusal {
-        List<Reading> readings =
-                first().readings().distinct().limit(Reading.MOST + 1).toList();
-        if (readings.size() > Reading.MOST
-                || readings.stream().mapToLong(Reading::bytes).sum() > Reading.MOST_BYTES) {
-            throw new Refusal(
-                    Code.OVER_BUDGET,
-                    "the proof would cover more than " + Reading.MOST + " keys and ranges, or " + Reading.MOST_BYTES
-                            + " bytes of keys: read less at a time, or ask for no proof");
-        }
-        return readings;
-    }
-
-    /**
-     * Whether it may be waiting for a group that does not answer, or whose seals have stopped. A call that has moved
-     * may be waiting for any group.
-     */
-    public boolean mayAwaitSilentGroup(IntPredicate unsealed) {
-        return !over
-                && (touched.stream().anyMatch(source()::isSilent)
-                        || (callsAway > 0 ? IntStream.range(0, chains.groups()) : touched.stream()).anyMatch(unsealed));
-    }
-
+    /** How it ended, for a caller that runs elsewhere. */
     public Conclusion conclusion() {
         if (refusal != null) {
-            return new Conclusion(refusal, heights, spent, List.of());
+            return new Conclusion(refusal, heights(), spent, List.of());
         }
         Call first = first();
         try {
             Result result = first.failure != null
                     ? first.failure
                     : new Result.Value(first.convertResult(codec -> codec.toBytes(first.value)));
-            return new Conclusion(result, heights, spent, extras.proving() ? readings() : List.of());
+            return new Conclusion(result, heights(), spent, readings());
         } catch (Refusal e) {
-            return new Conclusion(e.failure(), heights, spent, List.of());
+            return new Conclusion(e.failure(), heights(), spent, List.of());
         }
     }
 
-    public boolean isOver() {
-        return over;
-    }
-
-    /** Ends the chain at once, for a reason that does not depend on which code ran. */
-    public void abort(Failure failure) {
-        if (!over) {
-            refusal = failure;
-            over = true;
-            chains.ended(this);
+    private void pass() {
+        if (!groups.confirmGuesses()) {
+            startOver();
+        }
+        if (!isRunning()) {
+            return;
+        }
+        if (root == null) {
+            open();
+        } else {
+            root.resume();
         }
     }
 
-    void open() {
-        GroupView home = view.group(chains.group());
-        Catalog guess = home.catalog();
+    /** Forgets all that ran on a wrong guess of the code. The rows that have come are still good. */
+    private void startOver() {
+        if (root != null) {
+            root.abandon();
+        }
+        spend(-spent.subReads(), -spent.steps(), -spent.bytes());
+        root = null;
+        refusal = null;
+        logged.clear();
+        groups.clear();
+        lookups.forgetReadings();
+    }
+
+    private void open() {
+        Catalog catalog = chains.source.likelyCatalog();
         try {
-            Invocation invocation = opening.bind(guess);
-            GroupView group = touch(invocation.shard().group());
-            if (!group.catalog().runs(invocation.shard())) {
-                invocation = opening.bind(group.catalog());
+            Invocation invocation;
+            try {
+                invocation = opening.bind(catalog);
+            } catch (Refusal e) {
+                // That was only a guess, and so the word of some group is needed.
+                Catalog home = groups.enter(Chains.homeGroup(chains.settings));
+                if (home == catalog) {
+                    throw e;
+                }
+                invocation = opening.bind(home);
             }
-            root = call(null, invocation);
-            if (root != null) {
-                begin(root);
-            }
+            root = call(null, place(invocation, opening));
         } catch (Refusal e) {
-            if (touch(home.number()).catalog() != guess) {
-                open();
-            } else {
-                refuse(e.failure());
-            }
+            refuse(e.failure());
+        }
+        if (root != null) {
+            root.begin();
         }
     }
 
     /** Adds a call to the tree, or refuses the chain and returns null. */
     @Nullable
     Call call(@Nullable Call caller, Invocation asked) {
-        if (!isRunning()) {
-            return null;
-        }
-        GroupView group = touch(asked.shard().group());
         Call call;
         try {
-            call = group.catalog().runs(asked.shard())
-                    ? new Call(this, caller, group, asked)
-                    : translate(caller, group, asked);
+            call = groups.enter(asked.shard().group()).runs(asked.shard())
+                    ? new Call(this, caller, asked)
+                    : translate(caller, asked);
         } catch (Refusal e) {
             refuse(e.failure());
             return null;
         }
-        if (call.closesCycle()) {
-            refuse(new Failure(Code.CYCLE, "the calls form a cycle: " + call.path() + call.cycleAdvice()));
-        } else if (call.depth > limits().get(Limit.CALL_DEPTH)) {
+        Limits limits = chains.limits;
+        if (Paths.closesCycle(call)) {
+            refuse(Paths.cycle(call));
+        } else if (call.depth > limits.get(Limit.CALL_DEPTH)) {
             refuse(new Failure(
                     Code.TOO_DEEP,
-                    "the path has too many calls (" + limits().describe(Limit.CALL_DEPTH) + "): " + call.path()));
+                    "the path has too many calls (" + limits.describe(Limit.CALL_DEPTH) + "): "
+                            + Paths.describe(call)));
         } else if (charge(call, 1, 0, 0) && hold(call, CALL_BYTES)) {
-            unfinished++;
+            unfinishedCalls++;
             return call;
         }
         return null;
     }
 
-    void begin(Call call) {
-        call.invocation.shard().countCall();
-        call.startedAt = extras.tracing() ? chains.preciseNow() : 0;
-        Extras.Gate gate = extras.gate();
-        if (gate != null && !(call.parent == null && extras.moved())) {
-            gate.pass(call.group.number(), call::wake, this::abort);
-        } else if (call.parent == null) {
-            call.wake();
-        } else if (!reusesResults || !chains.results().reuse(call)) {
-            chains.runOrSchedule(call);
+    /** A call into a group that runs another release, as during an upgrade, or has given the shard away. Values cross as bytes. */
+    private Call translate(@Nullable Call caller, Invocation asked) throws Refusal {
+        Question question = Question.of(asked, chains.limits);
+        Call call = new Call(this, caller, place(asked, catalog -> question.bind(catalog, chains.limits)));
+        call.callersCodec = asked.method().result();
+        return call;
+    }
+
+    /** Binds a call again until it names a group whose own catalog agrees that the shard is there. */
+    private Invocation place(Invocation guess, Opening binding) throws Refusal {
+        Invocation invocation = guess;
+        for (int left = MOST_REDIRECTIONS; left > 0; left--) {
+            Catalog catalog = groups.enter(invocation.shard().group());
+            if (catalog.runs(invocation.shard())) {
+                return invocation;
+            }
+            invocation = binding.bind(catalog);
+        }
+        throw new Refusal(Code.UNAVAILABLE, "no group has " + guess.shard().name() + " in this frame");
+    }
+
+    /** Whether calls may still run. Once it is false, each returns as soon as it needs a callee. */
+    boolean isRunning() {
+        return refusal == null && !ended && !tooLong;
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    /** Stops every call. The refusal stands once the code that caused it is confirmed. */
+    void refuse(Failure failure) {
+        if (isRunning()) {
+            refusal = failure;
+        }
+    }
+
+    /** Holds the next pass back until there has been one more {@link #arrived}. */
+    void await() {
+        awaited++;
+    }
+
+    void arrived() {
+        if (awaited <= 0) {
+            throw new IllegalStateException("something arrived that no chain awaited");
+        }
+        if (--awaited == 0 && !ended) {
+            wake.run();
         }
     }
 
@@ -233,108 +339,53 @@ public final class Chain {
         spend(subReads, steps, bytes);
         Limit overdrawn = terms.budget().overdrawn();
         if (overdrawn != null) {
-            refuse(Budget.over(overdrawn, limits(), call.path()));
+            refuse(Budget.over(overdrawn, chains.limits, Paths.describe(call)));
         }
         return isRunning();
     }
 
-    /** Counts memory that it keeps until it is reported or the call is abandoned, and returns false if the chain was refused. */
+    /** Counts memory that a call keeps, and returns false if the chain was refused. */
     boolean hold(Call call, long bytes) {
-        if (chains.footprint().grow(heldBytes, bytes)) {
-            heldBytes += bytes;
-            call.heldBytes += bytes;
-        } else {
-            refuse(chains.footprint().full(call.path(), heldBytes + bytes));
+        call.heldBytes += bytes;
+        if (!memory.add(bytes)) {
+            refuse(memory.full(Paths.describe(call)));
         }
         return isRunning();
     }
 
-    void finished(Call call) {
-        call.finishedAt = extras.tracing() ? chains.preciseNow() : 0;
-        unfinished--;
-        endIfSettled();
+    /** Counts rows that have come between passes. */
+    void holdFetched(long bytes) {
+        if (!memory.add(bytes) || !memory.settle()) {
+            abort(memory.full(path()));
+        }
     }
 
+    /** The steps that the next run may take before the chain is too long for its thread. */
+    long effortLeft() {
+        return extras.mostEffort() - effort;
+    }
+
+    /** Counts a run, finished or not, against the effort that its thread allows. */
+    void ran(long steps) {
+        effort += RUN_EFFORT + steps;
+        tooLong |= effort > extras.mostEffort() && isRunning();
+    }
+
+    void log(Logged lines) {
+        if (!lines.lines().isEmpty()) {
+            logged.add(lines);
+        }
+    }
+
+    void finished() {
+        unfinishedCalls--;
+    }
+
+    /** Gives back what one call has drawn, as if it had never been made. */
     void forget(Call call) {
         spend(-call.subReads, -call.steps, -call.bytes);
-        chains.footprint().release(call.heldBytes);
-        heldBytes -= call.heldBytes;
-        unfinished -= call.finished ? 0 : 1;
-    }
-
-    /** Stops every call. The refusal stands once the code that caused it is confirmed. */
-    void refuse(Failure failure) {
-        if (isRunning()) {
-            refusal = failure;
-            endIfSettled();
-        }
-    }
-
-    void confirmed(boolean guessed) {
-        unconfirmed--;
-        if (!over && !guessed) {
-            if (root != null) {
-                root.abandon();
-            }
-            spend(-spent.subReads(), -spent.steps(), -spent.bytes());
-            root = null;
-            refusal = null;
-            open();
-        }
-        endIfSettled();
-    }
-
-    /** Why the deadline was missed, as far as can be told. */
-    Failure lateness() {
-        String path = root == null ? "the read" : root.path();
-        for (int group = touched.nextSetBit(0); group >= 0; group = touched.nextSetBit(group + 1)) {
-            String trouble = source().trouble(group);
-            if (trouble != null) {
-                return new Failure(Code.UNAVAILABLE, path + " ran out of time: " + trouble);
-            }
-        }
-        return new Failure(Code.DEADLINE, path + " missed its deadline");
-    }
-
-    long heldBytes() {
-        return heldBytes;
-    }
-
-    void report() {
-        view.leave();
-        chains.footprint().release(heldBytes);
-        done.accept(this);
-        if (refusal != null && root != null) {
-            root.discard();
-        }
-    }
-
-    boolean isRunning() {
-        return refusal == null && !over;
-    }
-
-    Chains chains() {
-        return chains;
-    }
-
-    Extras extras() {
-        return extras;
-    }
-
-    View view() {
-        return view;
-    }
-
-    Source source() {
-        return chains.source();
-    }
-
-    Limits limits() {
-        return chains.limits();
-    }
-
-    private Call first() {
-        return Objects.requireNonNull(root);
+        memory.subtract(call.heldBytes);
+        unfinishedCalls -= call.isFinished() ? 0 : 1;
     }
 
     private void spend(long subReads, long steps, long bytes) {
@@ -342,33 +393,11 @@ public final class Chain {
         terms.budget().add(-subReads, -steps, -bytes);
     }
 
-    GroupView touch(int number) {
-        GroupView group = view.group(number);
-        if (!touched.get(number)) {
-            touched.set(number);
-            unconfirmed += group.confirmFor(this) ? 0 : 1;
-        }
-        return group;
+    private String path() {
+        return root == null ? "the read" : Paths.describe(root);
     }
 
-    /** A call into a group that runs another release, as happens during an upgrade. Values cross as bytes. */
-    private Call translate(@Nullable Call caller, GroupView group, Invocation asked) throws Refusal {
-        Question question = new Call(this, caller, group, asked).question();
-        Call call = new Call(this, caller, group, question.bind(group.catalog(), limits()));
-        call.callersCodec = asked.method().result();
-        return call;
-    }
-
-    private void endIfSettled() {
-        if (over || unconfirmed > 0 || (refusal == null && unfinished > 0)) {
-            return;
-        }
-        for (int group = touched.nextSetBit(0); group >= 0; group = touched.nextSetBit(group + 1)) {
-            if (!heights.add(group, view.group(group).height())) {
-                throw new IllegalStateException("one frame has two heights of " + Topology.groupName(group));
-            }
-        }
-        over = true;
-        chains.ended(this);
+    private Call first() {
+        return Objects.requireNonNull(root);
     }
 }

@@ -1,79 +1,55 @@
 package dev.stillframe.core.chain;
 
-import dev.stillframe.core.app.Cost;
-import dev.stillframe.core.app.Program;
-import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.ledger.Range;
-import dev.stillframe.core.run.Tables;
 import dev.stillframe.core.state.Entry;
-import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.wire.HeapBytes;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** One row or range of one group at one frame. Every call on this node that wants the same row shares it. */
+/** One row or range that a chain lacks. It is filled or failed once, on the chain's thread. */
 public final class Lookup {
-    private enum State {
-        UNASKED,
-        ASKED,
-        FILLED
-    }
-
-    private final GroupView group;
-    private final byte[] key;
-    private final int hash;
-    private final @Nullable Range range;
+    private final Chain chain;
+    private final Reading reading;
+    private final boolean scans;
     private final long maxBytes;
-    private State state = State.UNASKED;
-    private byte @Nullable [] value;
-    private @Nullable List<Entry> entries;
+
+    private boolean awaited;
+    private long height = -1;
     private int servedBy;
+    private byte @Nullable [] value;
+    private List<Entry> entries = List.of();
 
-    /** The first of the calls that wait for it. */
-    @Nullable
-    Call waiter;
-
-    private @Nullable Object decoded;
-
-    /** The table as which it was decoded, if the outcome is safe to share. */
-    private @Nullable TableType decodedAs;
-
-    private @Nullable Cost decodingCost;
-
-    Lookup(GroupView group, byte[] key, int hash) {
-        this(group, key, hash, null, 0);
-    }
-
-    Lookup(GroupView group, Range range, long maxBytes) {
-        this(group, range.from(), 0, range, maxBytes);
-    }
-
-    private Lookup(GroupView group, byte[] key, int hash, @Nullable Range range, long maxBytes) {
-        this.group = group;
-        this.key = key;
-        this.hash = hash;
-        this.range = range;
+    Lookup(Chain chain, Reading reading, boolean scans, long maxBytes) {
+        this.chain = chain;
+        this.reading = reading;
+        this.scans = scans;
         this.maxBytes = maxBytes;
     }
 
-    public GroupView group() {
-        return group;
+    public int group() {
+        return reading.group();
+    }
+
+    public long frame() {
+        return chain.terms.frame();
+    }
+
+    public long deadlineAt() {
+        return chain.terms.deadlineAt();
+    }
+
+    /** Whether it is of a {@link #range}, and not of one {@link #key}. */
+    public boolean scans() {
+        return scans;
     }
 
     public byte[] key() {
-        return key;
+        return reading.range().from();
     }
 
-    /** The key's {@link StateKeys#hash}. */
-    public int hash() {
-        return hash;
-    }
-
-    /** Null for a single row. */
-    public @Nullable Range range() {
-        return range;
+    public Range range() {
+        return reading.range();
     }
 
     /** The size after which a scan stops. */
@@ -81,124 +57,82 @@ public final class Lookup {
         return maxBytes;
     }
 
-    /** Answers from rows that are at hand. */
-    public void fillFrom(Rows rows, int node) {
-        if (range == null) {
-            fill(rows.get(key), node);
-        } else {
-            fill(range.scan(rows, maxBytes), node);
-        }
-    }
-
-    /** Gives the row, or null for its absence, and the node that served it, or -1 for the cache. */
-    public void fill(byte @Nullable [] row, int node) {
-        value = row;
-        group.view().countBytes(row == null ? 0 : row.length);
-        filled(node);
-    }
-
-    public void fill(List<Entry> rows, int node) {
-        entries = rows;
-        filled(node);
-    }
-
-    /** Refuses every chain that waits. A later one may ask again. */
-    public void fail(Failure failure) {
-        state = State.UNASKED;
-        group.failed(this, failure);
-        for (Call call = takeWaiter(); call != null; call = takeWaiter()) {
-            if (call.isLive()) {
-                call.chain.abort(failure);
-            }
-        }
-    }
-
-    /** Whether any chain still waits for it. */
+    /** False once it is filled, or its chain has ended. */
     public boolean isWanted() {
-        for (Call call = waiter; call != null; call = call.nextWaiter) {
-            if (call.isLive()) {
-                return true;
-            }
+        return !isFilled() && !chain.hasEnded();
+    }
+
+    /** Gives the row, or null for its absence, with the group's height in the frame and the node that served it. */
+    public void fill(byte @Nullable [] row, long atHeight, int node) {
+        if (isWanted()) {
+            value = row;
+            filled(row == null ? 0 : HeapBytes.of(row.length), atHeight, node);
         }
-        return group.awaits(this);
     }
 
-    /** What the smallest chain that waits for it holds. */
-    public long leastWaiterBytes() {
-        long least = waiter == null ? 0 : Long.MAX_VALUE;
-        for (Call call = waiter; call != null; call = call.nextWaiter) {
-            least = Math.min(least, call.chain.heldBytes());
+    public void fill(List<Entry> rows, long atHeight, int node) {
+        if (isWanted()) {
+            entries = rows;
+            filled(heapBytesOf(rows), atHeight, node);
         }
-        return least;
     }
 
-    /** Gives up on a lookup that nobody wants. A later chain may ask again. */
-    public void drop() {
-        state = State.UNASKED;
-        waiter = null;
-    }
-
-    /** Asks the source unless that is under way, and returns whether the answer is there. */
-    boolean ask(Source source) {
-        if (state == State.UNASKED) {
-            state = State.ASKED;
-            source.lookUp(this);
+    public void fail(Failure failure) {
+        if (awaited) {
+            chain.abort(failure);
+        } else {
+            chain.lookups.forget(reading);
         }
-        return state == State.FILLED;
     }
 
-    public byte @Nullable [] value() {
-        return value;
-    }
-
-    List<Entry> entries() {
-        return Objects.requireNonNull(entries);
-    }
-
-    /** Whether an earlier decoding will do. The run then pays what that one's constructors used, as if it had its own. */
-    boolean reuseDecoded(TableType table, Program program) {
-        if (decodedAs != table) {
-            return false;
+    /** Holds the chain's next pass back until it is filled. */
+    void await() {
+        if (!awaited && !isFilled()) {
+            awaited = true;
+            chain.await();
         }
-        program.charge(decodingCost);
-        return true;
     }
 
-    void decode(TableType table, Program program) {
-        long stepsLeft = program.stepsLeft();
-        long bytesLeft = program.bytesLeft();
-        decoded = range == null
-                ? Optional.ofNullable(table.value().fromBytes(Objects.requireNonNull(value)))
-                : Tables.decode(table, entries());
-        decodingCost = program.costSince(stepsLeft, bytesLeft);
-        decodedAs = table.value().isShareable() ? table : null;
+    boolean isFilled() {
+        return height >= 0;
     }
 
-    /** An {@link Optional} for a row, or the list of a range's rows. */
-    @Nullable
-    Object decoded() {
-        return decoded;
+    long height() {
+        return height;
     }
 
     int servedBy() {
         return servedBy;
     }
 
-    private void filled(int node) {
-        state = State.FILLED;
-        servedBy = node;
-        group.filled(this);
-        for (Call call = takeWaiter(); call != null; call = takeWaiter()) {
-            call.wake();
-        }
+    byte @Nullable [] value() {
+        return value;
     }
 
-    private @Nullable Call takeWaiter() {
-        Call first = waiter;
-        if (first != null) {
-            waiter = first.nextWaiter;
-            first.nextWaiter = null;
+    List<Entry> entries() {
+        return entries;
+    }
+
+    /** Whether the scan stopped at its size, and not at the end of its range. */
+    boolean isCutShort() {
+        return Range.bytesOf(entries) > maxBytes;
+    }
+
+    static long heapBytesOf(List<Entry> rows) {
+        long bytes = 0;
+        for (Entry row : rows) {
+            bytes += row.key().length + HeapBytes.of(row.value().length);
         }
-        return first;
+        return bytes;
+    }
+
+    private void filled(long bytes, long atHeight, int node) {
+
+        height = atHeight;
+        servedBy = node;
+        chain.holdFetched(Range.ROW_OVERHEAD_BYTES + bytes);
+        if (awaited) {
+            chain.arrived();
+        }
     }
 }

@@ -7,54 +7,52 @@ import dev.stillframe.core.call.Result;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.run.Budget;
 
-/** Sends a call that needs a great many rows to where they are, and takes its conclusion back into the chain. */
+/** Sends a call that needs a great many of one group's rows to that group, and takes its conclusion back into the chain. */
 final class Moves {
     private Moves() {}
 
-    static boolean canMove(Call call) {
-        Chain chain = call.chain;
-        return call.group.number() != chain.chains().group() && chain.source().movesCalls();
-    }
-
-    /** Gives a call, and all that it would call in turn, to a replica of its group. */
-    static void move(Call call) {
+    /** Gives a call, and all that it would call in turn, to a replica of a group. */
+    static void move(Call call, int group) {
         Chain chain = call.chain;
         Question question;
         Trail trail;
         try {
-            question = call.question();
-            trail = call.trail();
+            question = Question.of(call.invocation, chain.chains.limits);
+            trail = Paths.trailOf(call);
         } catch (RuntimeException e) {
-            chain.refuse(new Failure(Code.SERVICE_ERROR, "the argument of " + call.path() + " cannot be encoded"));
+            chain.refuse(
+                    new Failure(Code.SERVICE_ERROR, "the argument of " + Paths.describe(call) + " cannot be encoded"));
             return;
         }
-        call.abandonCallees();
-        call.moved = true;
-        chain.chains().counters().increment(Counter.CALLS_MOVED);
-        Budget left = chain.terms().budget();
+        call.leave();
+        chain.chains.counters.increment(Counter.CALLS_MOVED);
+        Budget left = chain.terms.budget();
         // The call itself has been counted here, and will be counted there again.
         Budget share = new Budget(left.subReads() + 1, left.steps(), left.bytes());
-        Terms terms = new Terms(chain.terms().frame(), chain.terms().deadlineAt(), trail, share);
-        chain.callsAway++;
-        chain.source().move(call.group.number(), question, terms, chain.extras(), conclusion -> {
-            chain.callsAway--;
-            if (call.isLive()) {
-                adopt(call, conclusion);
+        Terms terms = new Terms(chain.terms.frame(), chain.terms.deadlineAt(), trail, share);
+        chain.await();
+        chain.groups.callLeft();
+        chain.chains.source.move(group, question, terms, chain.extras, conclusion -> {
+            if (call.isAway() && !chain.hasEnded()) {
+                call.concluded = conclusion;
+                chain.holdFetched(conclusion.result().size());
             }
+            chain.arrived();
         });
     }
 
-    private static void adopt(Call call, Conclusion conclusion) {
+    /** Ends a call as it ended where it went. This decodes its result, so it belongs in a pass. */
+    static void adopt(Call call, Conclusion conclusion) {
         Chain chain = call.chain;
+        chain.groups.heights().addAll(conclusion.heights());
         if (conclusion.result() instanceof Failure failure && !failure.wasThrown()) {
             chain.refuse(failure);
             return;
         }
-        chain.heights().addAll(conclusion.heights());
-        call.readAway = conclusion.readings();
+        chain.lookups.note(conclusion.readings());
         Budget used = conclusion.spent();
         if (!chain.charge(call, used.subReads() - 1, used.steps(), used.bytes())
-                || !chain.hold(call, 2L * conclusion.result().size())) {
+                || !chain.hold(call, conclusion.result().size())) {
             return;
         }
         try {

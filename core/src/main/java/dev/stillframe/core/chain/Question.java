@@ -8,6 +8,7 @@ import dev.stillframe.core.catalog.Invocation;
 import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.run.Arguments;
+import dev.stillframe.core.run.Budget;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import java.util.Arrays;
@@ -18,6 +19,16 @@ import org.jspecify.annotations.Nullable;
 public record Question(String shard, String method, byte[] argument) {
     public static Question read(Decoder in) {
         return new Question(in.string(), in.string(), in.bytes());
+    }
+
+    /** This runs the accessors of the argument's records, and throws what they do. */
+    static Question of(Invocation call, Limits limits) {
+        byte[] argument = call.shard()
+                .program()
+                .metered(
+                        Budget.of(limits).allowance(),
+                        () -> call.method().argument().toBytes(call.argument()));
+        return new Question(call.shard().name(), call.method().name(), argument);
     }
 
     public void write(Encoder out) {

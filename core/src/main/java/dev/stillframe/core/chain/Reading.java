@@ -7,17 +7,12 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A key or range that a chain read in a group, and that its proof must cover. */
-public record Reading(int group, Range range) {
+public record Reading(int group, Range range) implements Comparable<Reading> {
     /** The most that one proof covers. */
     static final int MOST = 10_000;
 
     /** The most that their keys may come to, which is well within a batch. */
     static final long MOST_BYTES = 16 << 20;
-
-    static Reading of(Lookup lookup) {
-        Range range = lookup.range();
-        return new Reading(lookup.group().number(), range == null ? Range.of(lookup.key()) : range);
-    }
 
     static Reading read(Decoder in) {
         return new Reading(in.below(Integer.MAX_VALUE), Range.read(in));
@@ -39,6 +34,12 @@ public record Reading(int group, Range range) {
                 && Arrays.equals(range.to(), that.range.to())
                 && range.limit() == that.range.limit()
                 && range.backward() == that.range.backward();
+    }
+
+    /** Clients choose keys, and an order keeps a map quick even if their hashes collide. */
+    @Override
+    public int compareTo(Reading other) {
+        return Arrays.compareUnsigned(range.from(), other.range.from());
     }
 
     @Override

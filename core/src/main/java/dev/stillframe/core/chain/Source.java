@@ -1,57 +1,53 @@
 package dev.stillframe.core.chain;
 
 import dev.stillframe.core.catalog.Catalog;
+import dev.stillframe.core.ledger.Range;
+import dev.stillframe.core.state.Entry;
 import dev.stillframe.core.wire.Decoder;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Where a frame's rows come from: a running cluster, or a proof. */
+/**
+ * Where a frame's rows come from: a running cluster, or a proof. One thread uses it, and hears every answer on that
+ * thread.
+ */
 public interface Source {
-    /** The most that a scan may return to a node outside its group. */
+    /** What {@link #find} returns for a row that is known not to exist. */
+    Decoder NO_ROW = new Decoder(new byte[0]);
+
+    /** The most that a scan brings from another node, before its call would rather go there. */
     long REMOTE_SCAN_BYTES = 256 << 10;
 
-    /** Fills or fails a lookup, at once or later, and sets the height of its group before it fills the first. */
-    void lookUp(Lookup lookup);
-
-    /**
-     * A row that is at hand, as {@link Decoder#optionalBytes} would read it, or null if it must be looked up. The bytes
-     * last until the next call.
-     */
-    default @Nullable Decoder cached(GroupView group, byte[] key, int hash) {
-        return null;
-    }
-
-    /** Makes it quicker to find rows that are on this node, by seeking them all at once. */
-    default void ready(List<GuessedRow> rows, long frame) {}
-
-    /** The stamp of the last change that has been heard of a table, which is named by its slot. */
-    default long changedAt(int group, int table) {
-        return Long.MAX_VALUE;
-    }
-
-    /** Whether every change of a group up to a frame has been heard. */
-    default boolean hasFollowed(int group, long frame) {
-        return false;
-    }
-
-    /** The code that a deployment's row names, or null until it is loaded. */
+    /** A group's height and code in a frame, or null if they are not at hand. */
     @Nullable
-    Catalog catalog(byte @Nullable [] deployment);
+    GroupState stateOf(int group, long frame);
+
+    /** A row's value, which lasts until the next call, or {@link #NO_ROW}, or null if it is not at hand. */
+    @Nullable
+    Decoder find(int group, byte[] key, int length, long frame);
+
+    /** What {@link Range#scan} would return, or null if that is not at hand. */
+    @Nullable
+    List<Entry> scan(int group, Range range, long frame, long maxBytes);
+
+    /** Fills or fails a lookup, later. */
+    void fetch(Lookup lookup);
 
     /** The code that a group most likely runs. */
     Catalog likelyCatalog();
 
-    /** Whether there are replicas for a call to move to. */
-    boolean movesCalls();
+    /** The code that a deployment's row names, or null if it is not loaded. */
+    @Nullable
+    Catalog catalog(byte @Nullable [] deployment);
 
-    /** Has a call run by a replica of its own group. */
+    /** Loads that code, and calls back unless the deadline comes first. */
+    void load(byte @Nullable [] deployment, long deadlineAt, Runnable loaded);
+
+    /** Has a call run by a replica of a group. */
     void move(int group, Question question, Terms terms, Extras extras, Consumer<Conclusion> done);
 
     /** Why a group is not answering, if it is not. */
     @Nullable
     String trouble(int group);
-
-    /** Whether a group's trouble has lasted for longer than a silent group is waited for. */
-    boolean isSilent(int group);
 }

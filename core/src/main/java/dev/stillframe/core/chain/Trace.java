@@ -1,41 +1,59 @@
 package dev.stillframe.core.chain;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.stillframe.core.call.Heights;
+import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
 import java.io.IOException;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a finished chain's tree of calls as JSON, with times counted from its start. */
-record Trace(Topology topology, int self, long origin, JsonGenerator out) {
-    void write(Call call, @Nullable String traceparent) throws IOException {
-        List<Lookup> lookups = call.run.lookups();
-        int served = lookups.stream()
-                .mapToInt(Lookup::servedBy)
-                .filter(node -> node >= 0)
-                .findFirst()
-                .orElse(-1);
+record Trace(Settings settings, Heights heights, Call root, JsonGenerator out) {
+    /** What one call of a traced chain notes. */
+    static final class Span {
+        final long startedAt;
+        long endedAt;
+        int rows;
+
+        /** A node from which it fetched a row, if it fetched any. */
+        int servedBy = Topology.NO_NODE;
+
+        Span(long startedAt) {
+            this.startedAt = startedAt;
+        }
+    }
+
+    void write(@Nullable String traceparent) throws IOException {
+        write(root, traceparent);
+    }
+
+    private void write(Call call, @Nullable String traceparent) throws IOException {
+        Span span = Objects.requireNonNull(call.span);
+        long origin = Objects.requireNonNull(root.span).startedAt;
+        boolean moved = call.concluded != null;
+        boolean fetched = span.servedBy != Topology.NO_NODE;
         out.writeStartObject();
         if (traceparent != null) {
             out.writeStringField("traceparent", traceparent);
         }
         out.writeStringField("service", call.invocation.shard().name());
         out.writeStringField("method", call.invocation.method().name());
-        out.writeStringField("group", Topology.groupName(call.group.number()));
-        out.writeNumberField("height", call.group.height());
-        if (!call.moved) {
-            out.writeStringField("replica", topology.nodeName(served < 0 ? self : served));
+        out.writeStringField("group", Topology.groupName(call.group()));
+        out.writeNumberField("height", heights.of(call.group()));
+        if (!moved) {
+            out.writeStringField("replica", settings.topology().nodeName(fetched ? span.servedBy : settings.self()));
         }
-        out.writeNumberField("rows", lookups.size());
-        out.writeBooleanField("reused", served < 0 && !lookups.isEmpty());
-        out.writeBooleanField("moved", call.moved);
-        out.writeNumberField("start_us", call.startedAt - origin);
-        out.writeNumberField("end_us", call.finishedAt - origin);
+        out.writeNumberField("rows", span.rows);
+        out.writeBooleanField("reused", !fetched && span.rows > 0);
+        out.writeBooleanField("moved", moved);
+        out.writeNumberField("start_us", span.startedAt - origin);
+        out.writeNumberField("end_us", span.endedAt - origin);
         if (call.failure != null) {
             out.writeStringField("error", call.failure.code().label());
         }
         out.writeArrayFieldStart("calls");
-        for (Call callee : call.run.callees()) {
+        for (Call callee = call.firstCallee; callee != null; callee = callee.nextSibling) {
             write(callee, null);
         }
         out.writeEndArray();

@@ -18,12 +18,12 @@ public record Trail(
         return new Trail(new Caller.Outside(key), List.of(), null);
     }
 
-    static Trail read(Decoder in) {
+    public static Trail read(Decoder in) {
         Caller caller = in.bool() ? new Caller.Inside(in.string()) : new Caller.Outside(in.string());
         return new Trail(caller, in.list(Question::read), in.optionalString());
     }
 
-    void write(Encoder out) {
+    public void write(Encoder out) {
         switch (caller) {
             case Caller.Inside inside -> out.bool(true).string(inside.service());
             case Caller.Outside outside -> out.bool(false).string(outside.key());

@@ -71,17 +71,15 @@ public final class Memory {
 
     /** The most that is set aside whether or not it is in use. */
     static long standingBytes(Settings settings) {
-        long caches = Stream.of(
-                        Limit.SNAPSHOT_HEAP_PERCENT,
-                        Limit.ROW_CACHE_HEAP_PERCENT,
-                        Limit.TABLE_COPY_HEAP_PERCENT,
-                        Limit.RESULT_CACHE_HEAP_PERCENT,
-                        Limit.LOG_HEAP_PERCENT)
+        long recent = Stream.of(Limit.SNAPSHOT_HEAP_PERCENT, Limit.LOG_HEAP_PERCENT)
                 .mapToLong(settings::heapShareBytes)
                 .sum();
         long log = settings.checkpointDistanceBytes(settings.heapShareBytes(Limit.STATE_HEAP_PERCENT))
                 + (Settings.LOG_TAIL_UNITS + Settings.UNCOMMITTED_UNITS) * settings.logUnitBytes();
-        return caches + log + settings.heapBytes() / 100 * COLLECTOR_PERCENT;
+        return recent
+                + settings.heapBytes() / 100 * Settings.STORE_HEAP_PERCENT
+                + log
+                + settings.heapBytes() / 100 * COLLECTOR_PERCENT;
     }
 
     public void stateTakes(long bytes) {
@@ -113,7 +111,11 @@ public final class Memory {
 
     /** A small call may also use a part that large ones cannot, and does not give way to a checkpoint or a backup. */
     public boolean hasRoomForSmall(long moreBytes) {
-        return heldBytes - pinnedBytes() + moreBytes <= largeBytes() + smallBytes();
+        return moreBytes <= roomForSmall();
+    }
+
+    public long roomForSmall() {
+        return largeBytes() + smallBytes() - (heldBytes - pinnedBytes());
     }
 
     /** Whether a checkpoint or a backup has taken all of the room, so that large writes must wait for its end. */

@@ -195,14 +195,6 @@ public final class Topology {
         return usual;
     }
 
-    /**
-     * The group at a place in the line of a pool, which is the replicas with one number. Lines start evenly apart, so
-     * that every group has its share of the first places.
-     */
-    public int groupInLine(int replica, int place) {
-        return (replica * groups() / replicas + 1 + place) % groups();
-    }
-
     public String nodeName(int node) {
         return seats.get(node).name();
     }

@@ -9,10 +9,11 @@ import dev.stillframe.core.wire.Encoder;
  * A replica cannot serve a frame: it trails, or else the frame is {@code tooOld} for its window.
  *
  * @param sealing whether it is in touch with a leader, so that its group is not down but will seal the frame soon
+ * @param busy whether it could have served the frame, but has too much to do
  */
-public record Behind(long id, boolean tooOld, boolean sealing) implements LinkMessage {
+public record Behind(long id, boolean tooOld, boolean sealing, boolean busy) implements LinkMessage {
     public static Behind read(Decoder in) {
-        return new Behind(in.i64(), in.bool(), in.bool());
+        return new Behind(in.i64(), in.bool(), in.bool(), in.bool());
     }
 
     @Override
@@ -22,6 +23,6 @@ public record Behind(long id, boolean tooOld, boolean sealing) implements LinkMe
 
     @Override
     public void write(Encoder out) {
-        out.i64(id).bool(tooOld).bool(sealing);
+        out.i64(id).bool(tooOld).bool(sealing).bool(busy);
     }
 }

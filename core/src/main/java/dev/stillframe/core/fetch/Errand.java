@@ -1,29 +1,105 @@
 package dev.stillframe.core.fetch;
 
-import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.link.LinkMessage;
+import dev.stillframe.core.chain.Lookup;
+import dev.stillframe.core.state.Entry;
+import dev.stillframe.core.wire.Decoder;
+import dev.stillframe.core.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Something asked of another group at a frame. Every replica would answer alike, so asking again is always safe. */
-abstract sealed class Errand permits RowsErrand, MoveErrand {
-    final long id;
+/** Lookups of one group at one frame. A lane gathers them, and then only the replica's thread changes it. */
+public final class Errand {
+    private static final int MOST_ROWS = 512;
+
+    /** A scan can cost its server as much as hundreds of rows, and is served whole. */
+    private static final int MOST_RANGES = 16;
+
+    final int group;
+    final long frame;
+    private final List<Lookup> rows = new ArrayList<>();
+    private final List<Lookup> ranges = new ArrayList<>(0);
+    private final BiConsumer<Errand, Fetched> done;
+    long deadlineAt;
+
+    /** Whether this node's store is about to have the frame, and so probably the rows. */
+    final boolean awaitsFeed;
+
+    // Its tries, once it is under way.
+    long id;
     int replica;
     int tries;
     int tooOld;
+    int busy;
+    boolean turnedDown;
     long firstSentAt;
     long sentAt;
     long retryAt;
 
-    Errand(long id) {
-        this.id = id;
+    /** {@code done} is called at most once, on the replica's thread, and not after every lookup's deadline. */
+    public Errand(int group, long frame, boolean awaitsFeed, BiConsumer<Errand, Fetched> done) {
+        this.group = group;
+        this.frame = frame;
+        this.awaitsFeed = awaitsFeed;
+        this.done = done;
     }
 
-    abstract LinkMessage message(long now);
+    public boolean takes(Lookup lookup) {
+        return lookup.group() == group
+                && lookup.frame() == frame
+                && (lookup.scans() ? ranges.size() < MOST_RANGES : rows.size() < MOST_ROWS);
+    }
 
-    /** Drops the parts that nobody waits for any more, and returns whether any are left. */
-    abstract boolean keepIfWanted(long now);
+    public void add(Lookup lookup) {
+        (lookup.scans() ? ranges : rows).add(lookup);
+        deadlineAt = Math.max(deadlineAt, lookup.deadlineAt());
+    }
 
-    abstract void fail(Failure failure);
+    public int group() {
+        return group;
+    }
 
-    /** How many times longer than a fetch this may take before another replica is asked. */
-    abstract int patience();
+    public long frame() {
+        return frame;
+    }
+
+    public List<Lookup> rows() {
+        return rows;
+    }
+
+    public List<Lookup> ranges() {
+        return ranges;
+    }
+
+    Fetch message(long now) {
+        List<byte[]> keys = new ArrayList<>(rows.size());
+        rows.forEach(row -> keys.add(row.key()));
+        List<Fetch.Scan> scans = new ArrayList<>(ranges.size());
+        for (Lookup range : ranges) {
+            scans.add(new Fetch.Scan(range.range(), Math.clamp(range.maxBytes(), 0, Fetch.MOST_SCAN_BYTES)));
+        }
+        return new Fetch(id, frame, Math.max(0, deadlineAt - now), keys, scans);
+    }
+
+    /** Reads a {@link Fetch}'s answer, from after its id. */
+    Fetched.Served parse(int from, Decoder in) {
+        long height = in.varint();
+        if (height < 0) {
+            throw new MalformedException("a height is negative");
+        }
+        List<byte @Nullable []> values = new ArrayList<>(rows.size());
+        while (values.size() < rows.size() && in.remaining() > 0) {
+            values.add(in.optionalBytes());
+        }
+        List<List<Entry>> scans = new ArrayList<>(ranges.size());
+        while (scans.size() < ranges.size() && in.remaining() > 0) {
+            scans.add(in.list(entry -> new Entry(entry.bytes(), entry.bytes())));
+        }
+        return new Fetched.Served(from, height, values, scans);
+    }
+
+    void end(Fetched outcome) {
+        done.accept(this, outcome);
+    }
 }

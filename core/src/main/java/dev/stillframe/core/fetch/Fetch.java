@@ -10,10 +10,13 @@ import java.util.List;
 /**
  * Asks for rows and ranges at a frame. The answer has the tag {@code FETCHED}: the id, the group's height, and then as
  * many of the values and scans, in order, as fit in one message.
+ *
+ * @param allowedMicros how much longer anyone waits for the answer
  */
-public record Fetch(long id, long frame, List<byte[]> keys, List<Scan> scans) implements LinkMessage {
+public record Fetch(long id, long frame, long allowedMicros, List<byte[]> keys, List<Scan> scans)
+        implements LinkMessage {
     /** The most that one scan may carry over a link. */
-    static final int MOST_SCAN_BYTES = 16 << 20;
+    public static final int MOST_SCAN_BYTES = 16 << 20;
 
     /** A range, and the size after which its scan stops. */
     public record Scan(Range range, int maxBytes) {}
@@ -22,6 +25,7 @@ public record Fetch(long id, long frame, List<byte[]> keys, List<Scan> scans) im
         return new Fetch(
                 in.i64(),
                 in.i64(),
+                in.varint(),
                 in.list(Decoder::bytes),
                 in.list(scan -> new Scan(Range.read(scan), scan.below(MOST_SCAN_BYTES + 1))));
     }
@@ -33,7 +37,7 @@ public record Fetch(long id, long frame, List<byte[]> keys, List<Scan> scans) im
 
     @Override
     public void write(Encoder out) {
-        out.i64(id).i64(frame).varint(keys.size());
+        out.i64(id).i64(frame).varint(allowedMicros).varint(keys.size());
         for (byte[] key : keys) {
             out.bytes(key);
         }

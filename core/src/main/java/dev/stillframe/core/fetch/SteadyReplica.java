@@ -9,7 +9,7 @@ import dev.stillframe.core.node.Node;
  */
 final class SteadyReplica {
     private static final long LEAST_PATIENCE_MICROS = 25_000;
-    private static final long LEAST_PATIENCE_ON_GRID_MICROS = 100_000;
+
     private static final long MOST_PATIENCE_MICROS = 200_000;
     private static final long FIRST_PROBE_MICROS = 1_000_000;
     private static final long LAST_PROBE_MICROS = 8_000_000;
@@ -34,10 +34,7 @@ final class SteadyReplica {
     }
 
     private final Node node;
-    private final int home;
-
-    /** There, round trips differ with the route and the corner's cache, and the router judges who is slow. */
-    private final boolean onGrid;
+    private final int number;
 
     private final RoundTrip usual = new RoundTrip(32);
     private final RoundTrip everywhere;
@@ -50,18 +47,20 @@ final class SteadyReplica {
     /** {@code everywhere} averages this node's round trips to all groups. */
     SteadyReplica(Node node, RoundTrip everywhere) {
         this.node = node;
-        this.home = node.settings().replica();
-        this.current = home;
-        this.onGrid = node.settings().hasGrid();
+        this.number = node.settings().hasGroup() ? node.settings().replica() : node.self();
+        this.current = home();
+
         this.everywhere = everywhere;
     }
 
     int current() {
+        // The group may have shrunk.
+        current %= node.topology().replicas();
         return current;
     }
 
     int home() {
-        return home;
+        return number % node.topology().replicas();
     }
 
     /**
@@ -69,10 +68,7 @@ final class SteadyReplica {
      * after it has moved on, so it must learn from those too.
      */
     long patienceMicros() {
-        return Math.clamp(
-                3 * Math.max(usual.micros, everywhere.micros),
-                onGrid ? LEAST_PATIENCE_ON_GRID_MICROS : LEAST_PATIENCE_MICROS,
-                MOST_PATIENCE_MICROS);
+        return Math.clamp(3 * Math.max(usual.micros, everywhere.micros), LEAST_PATIENCE_MICROS, MOST_PATIENCE_MICROS);
     }
 
     void answered(int replica, long tookMicros) {
@@ -81,27 +77,16 @@ final class SteadyReplica {
             return;
         }
         usual.add(tookMicros);
-        if (!onGrid && ++samples >= LEAST_SAMPLES && usual.micros > everywhere.micros * 3 / 2 + NOISE_MICROS) {
+        if (++samples >= LEAST_SAMPLES && usual.micros > everywhere.micros * 3 / 2 + NOISE_MICROS) {
             avoid(replica);
         }
-    }
-
-    void avoidLagging(int group) {
-        for (int left = node.topology().replicas();
-                left > 0 && lags(node.topology().node(group, current));
-                left--) {
-            avoid(current);
-        }
-    }
-
-    private boolean lags(int peer) {
-        return node.router().isLagging(peer) && !node.outbox().bypasses().covers(peer);
     }
 
     /** Moves on from a replica. Groups start from different neighbours, so that its load spreads. */
     void avoid(int replica) {
         int replicas = node.topology().replicas();
-        if (replica != current || replicas == 1) {
+        int home = home();
+        if (replica != current() || replicas == 1) {
             return;
         }
         if (current == home) {
@@ -110,7 +95,7 @@ final class SteadyReplica {
             probeGapMicros = relapsed ? Math.min(2 * probeGapMicros, LAST_PROBE_MICROS) : FIRST_PROBE_MICROS;
             probeAt = node.now() + probeGapMicros;
         }
-        int first = node.group() % (replicas - 1);
+        int first = Math.floorMod(node.group(), replicas - 1);
         int distance = Math.floorMod(current - home, replicas);
         int next = distance == 0 ? first : distance % (replicas - 1);
         current = distance != 0 && next == first ? home : (home + 1 + next) % replicas;
@@ -119,7 +104,7 @@ final class SteadyReplica {
 
     /** Whether to try the home replica now. */
     boolean takeProbe() {
-        if (current == home || node.now() < probeAt) {
+        if (current == home() || node.now() < probeAt) {
             return false;
         }
         probeAt = node.now() + probeGapMicros;
@@ -127,8 +112,8 @@ final class SteadyReplica {
     }
 
     void probed(long tookMicros) {
-        if (current != home && tookMicros <= (onGrid ? patienceMicros() : usual.micros + NOISE_MICROS)) {
-            current = home;
+        if (current != home() && tookMicros <= usual.micros + NOISE_MICROS) {
+            current = home();
             homeSince = node.now();
             samples = 0;
         }

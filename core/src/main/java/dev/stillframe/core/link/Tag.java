@@ -19,12 +19,8 @@ public enum Tag {
     PROPOSAL,
     FINDING,
     SUSPICION,
-    FOLLOW,
-    CHANGES,
     FETCH,
     FETCHED,
-    MOVE,
-    MOVED,
     BEHIND,
     RELAY,
     RELAYED,
@@ -41,9 +37,5 @@ public enum Tag {
     VITALS,
     HOP,
     PING,
-    AVOID,
     BYPASS,
-    EFFORT,
-    COPY,
-    COPIED
 }

@@ -1,10 +1,7 @@
 package dev.stillframe.core.proof;
 
-import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Refusal;
-import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
-import dev.stillframe.core.chain.Chain;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
@@ -31,9 +28,9 @@ public final class Proofs {
     }
 
     /** Adds a proof to the answer of a chain that was proving. {@code done} is called by the chain's deadline. */
-    public void prove(Request request, Chain chain, Answer answer, Consumer<Response> done) {
+    public void prove(Proven read, Consumer<Response> done) {
         try {
-            parts().prover.prove(request, chain, answer, done);
+            parts().prover.prove(read, done);
         } catch (Refusal e) {
             done.accept(e.failure());
         }

@@ -10,7 +10,6 @@ import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.catalog.Deployment;
-import dev.stillframe.core.chain.Chain;
 import dev.stillframe.core.chain.Reading;
 import dev.stillframe.core.chain.Terms;
 import dev.stillframe.core.cluster.Memory;
@@ -77,14 +76,14 @@ final class Prover {
         this.nextId = node.host().random().nextLong();
     }
 
-    void prove(Request request, Chain chain, Answer answer, Consumer<Response> done) throws Refusal {
+    void prove(Proven read, Consumer<Response> done) throws Refusal {
         if (open.size() >= MOST_OPEN || heldBytes() > mostHeldBytes()) {
             throw new Refusal(overloaded());
         }
-        Proving proving = new Proving(callOf(request), chain.terms(), answer, done);
+        Proving proving = new Proving(callOf(read.request()), read.terms(), read.answer(), done);
         long id = nextId++;
-        rangesOf(chain).forEach((group, ranges) -> {
-            Attest attest = new Attest(id, chain.terms().frame(), ranges);
+        rangesOf(read).forEach((group, ranges) -> {
+            Attest attest = new Attest(id, read.terms().frame(), ranges);
             proving.missing.put(group, new Canvass(node, group, sources[group], attest));
         });
         proving.missing.values().forEach(Canvass::ask);
@@ -183,14 +182,13 @@ final class Prover {
     }
 
     /** What the chain read in each group that it touched. That includes the row which names the group's code. */
-    private static Map<Integer, List<Range>> rangesOf(Chain chain) throws Refusal {
-        List<Reading> readings = chain.readings();
+    private static Map<Integer, List<Range>> rangesOf(Proven read) {
         Map<Integer, List<Range>> ranges = new TreeMap<>();
-        Heights heights = chain.heights();
+        Heights heights = read.heights();
         for (int group = heights.next(0); group >= 0; group = heights.next(group + 1)) {
             ranges.put(group, new ArrayList<>(List.of(Range.of(Deployment.key()))));
         }
-        for (Reading reading : readings) {
+        for (Reading reading : read.readings()) {
             Objects.requireNonNull(ranges.get(reading.group())).add(reading.range());
         }
         return ranges;

@@ -1,7 +1,6 @@
 package dev.stillframe.core.propose;
 
 import dev.stillframe.core.catalog.Catalogs;
-import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.frame.Hold;
 import dev.stillframe.core.frame.Seals;
@@ -9,6 +8,7 @@ import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.message.Acknowledgements;
 import dev.stillframe.core.message.Courier;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.read.Inquiries;
 import dev.stillframe.core.work.Quarantine;
 import java.util.Set;
 
@@ -18,7 +18,7 @@ record Leading(
         long term,
         Ledger ledger,
         Catalogs catalogs,
-        Chains chains,
+        Inquiries inquiries,
         Quarantine quarantine,
         Turnstile turnstile,
         Set<Trial> claimants,

@@ -6,7 +6,6 @@ import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Catalogs;
-import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.consensus.Raft;
 import dev.stillframe.core.frame.Ask;
 import dev.stillframe.core.frame.Frames;
@@ -21,6 +20,7 @@ import dev.stillframe.core.message.Acknowledgements;
 import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Courier;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.read.Inquiries;
 import dev.stillframe.core.reproduce.Finding;
 import dev.stillframe.core.submit.Command;
 import dev.stillframe.core.submit.Forward;
@@ -77,7 +77,7 @@ public final class Proposer {
             Ledger ledger,
             Raft raft,
             Catalogs catalogs,
-            Chains chains,
+            Inquiries inquiries,
             ServiceJobs worker,
             Leaders leaders) {}
 
@@ -102,7 +102,7 @@ public final class Proposer {
                 raft.term(),
                 ledger,
                 parts.catalogs(),
-                parts.chains(),
+                parts.inquiries(),
                 worker.quarantine(),
                 turnstile,
                 new LinkedHashSet<>(),

@@ -12,9 +12,7 @@ import dev.stillframe.core.call.Heights;
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.call.Result;
 import dev.stillframe.core.catalog.Shard;
-import dev.stillframe.core.chain.Chain;
 import dev.stillframe.core.chain.Conclusion;
-import dev.stillframe.core.chain.Extras;
 import dev.stillframe.core.chain.Question;
 import dev.stillframe.core.chain.Terms;
 import dev.stillframe.core.chain.Trail;
@@ -23,6 +21,7 @@ import dev.stillframe.core.frame.Verdict;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.read.Inquiries;
 import dev.stillframe.core.run.Budget;
 import dev.stillframe.core.wire.HeapBytes;
 import java.util.ArrayList;
@@ -65,7 +64,7 @@ final class Trial implements Answers {
         final Set<Question> outstanding = new HashSet<>();
 
         /** Those of the outstanding reads that have been started, which only the replica's thread may look into. */
-        final Map<Question, Chain> started = new HashMap<>();
+        final Map<Question, Inquiries.Asked> started = new HashMap<>();
 
         final BitSet awaited = new BitSet();
         boolean awaitsSilentGroup;
@@ -191,7 +190,7 @@ final class Trial implements Answers {
     }
 
     private static boolean mayAwait(Try attempt, IntPredicate groups) {
-        return attempt.started.values().stream().anyMatch(chain -> chain.mayAwaitSilentGroup(groups));
+        return attempt.started.values().stream().anyMatch(asked -> asked.mayAwaitSilentGroup(groups));
     }
 
     private Ran execute(Cut cut, Task.Maker maker, long time) throws Refusal {
@@ -299,11 +298,10 @@ final class Trial implements Answers {
         attempt.outstanding.add(question);
         cut.afterRun(() -> attempt.started.put(
                 question,
-                leading.chains()
+                leading.inquiries()
                         .ask(
                                 question,
                                 terms,
-                                Extras.NONE,
                                 conclusion -> leading.turnstile()
                                         .pass(() -> answered(attempt, task, question, conclusion)))));
     }

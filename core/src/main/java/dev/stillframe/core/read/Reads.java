@@ -2,336 +2,239 @@ package dev.stillframe.core.read;
 
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
-import dev.stillframe.core.call.Consistency;
 import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.frame.Horizon;
-import dev.stillframe.core.frame.Tokens;
-import dev.stillframe.core.ledger.Ledger;
+import dev.stillframe.core.catalog.Catalogs;
+import dev.stillframe.core.chain.Footprint;
+import dev.stillframe.core.fetch.Fetches;
+import dev.stillframe.core.fetch.OwnRows;
+import dev.stillframe.core.frame.Frames;
+import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.proof.Proofs;
+import dev.stillframe.core.store.Store;
+import dev.stillframe.core.submit.Command;
+import dev.stillframe.core.submit.Submissions;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The reads that this node has taken. Each runs here or is {@linkplain Relays relayed}, and the first answer wins. */
+/** The replica's side of a node's reads: what its lanes share, and what they ask of it. Only its thread calls this. */
 public final class Reads {
-    private static final long OWN_SEAL_MICROS = 30_000;
-    private static final long TRAILING_MICROS = 500_000;
+    /**
+     * What reads need of the rest of a node.
+     *
+     * @param own null on a node that has no group
+     */
+    public record Parts(
+            Store store,
+            Frames frames,
+            Fetches fetches,
+            Catalogs catalogs,
+            Submissions submissions,
+            Proofs proofs,
+            @Nullable OwnRows own) {}
 
-    private final Node node;
-    private final Ledger ledger;
-    private final Horizon horizon;
-    private final Tokens tokens;
-    private final LocalReads local;
-    private final Pool pool;
-    private final BooleanSupplier serving;
-    private final Admission admission;
+    /** An offer to another node costs this much credit. Each read that is stuck earns 1, and an offer that helped twice its cost. */
+    private static final int OFFER_COST = 16;
+
+    private static final int MOST_CREDIT = 256 * OFFER_COST;
+
+    /** With this many reads open while some wait for rows, batching their fetches is worth a moment's delay. */
+    private static final int CROWD = 6;
+
+    private record Loading(byte @Nullable [] deployment, long deadlineAt, Runnable loaded) {}
+
+    // Any thread may use these, as far as each says so.
+    final Node node;
+    final Store store;
+    final Frames frames;
+    final Fetches fetches;
+    final Catalogs catalogs;
+    final Footprint footprint;
+
+    final Proofs proofs;
+    final Assignments assignments;
+    private final Submissions submissions;
+    private final RelayTargets targets;
     private final Relays relays;
-    private final Map<Long, OpenRead> open = new LinkedHashMap<>();
-    private long nextId;
-    private long trailingUntil;
+    private final RelayServer server;
+    private final Inquiries inquiries;
+    private final Mailbox mailbox;
+    private final List<Loading> loading = new ArrayList<>();
+    private volatile Runnable wake = () -> {};
 
-    public Reads(
-            Node node,
-            Ledger ledger,
-            Horizon horizon,
-            Tokens tokens,
-            LocalReads local,
-            Pool pool,
-            BooleanSupplier serving) {
+    /** Set where the host has opened no lanes. */
+    private @Nullable OwnLanes ownLanes;
+
+    private int credit = MOST_CREDIT;
+
+    public Reads(Node node, Parts parts) {
         this.node = node;
-        this.ledger = ledger;
-        this.horizon = horizon;
-        this.tokens = tokens;
-        this.local = local;
-        this.pool = pool;
-        this.serving = serving;
-        this.admission = new Admission(node);
-        this.relays = new Relays(node, horizon, pool, local.breadth, local.voucher);
-        this.nextId = node.host().random().nextLong();
+        this.store = parts.store();
+        this.frames = parts.frames();
+        this.fetches = parts.fetches();
+        this.catalogs = parts.catalogs();
+        this.proofs = parts.proofs();
+        this.submissions = parts.submissions();
+        this.footprint = new Footprint(node.settings().heapBytes());
+        this.mailbox = new Mailbox(() -> wake.run());
+        this.assignments = new Assignments(node, mailbox);
+        this.targets = new RelayTargets(node);
+        this.relays = new Relays(node, targets);
+        this.server = new RelayServer(node, frames, parts.own(), assignments);
+        this.inquiries = new Inquiries(this);
     }
 
+    /** Any thread may call the two wakers, which must only ask for a turn. */
+    public Lane openLane(boolean slow, Runnable wakeLane, Runnable wakeReplica) {
+        wake = wakeReplica;
+        Lane lane = new Lane(this, slow, wakeLane);
+        assignments.add(lane);
+        return lane;
+    }
+
+    /** Takes a client's read on the replica's thread. {@code done} is called there once, by the deadline. */
     public void submit(Request request, Consumer<Response> done) {
-        try {
-            OpenRead reading = take(request, -1, request.allowedMicros(node.limits()), done);
-            long frame = frameFor(reading);
-            if (relays.toRunner(reading, frame, isFit(frame))) {
-                return;
-            }
-            if (isFit(frame) && !admission.takeOffer()) {
-                runHere(reading, frame);
-            } else if (!relays.toAnyone(reading, frame)) {
-                review(reading);
-            }
-        } catch (Refusal e) {
-            done.accept(e.failure());
-        }
+        ensureLanes();
+        long deadlineAt = node.now() + request.allowedMicros(node.limits());
+        assignments.assign(
+                new Work.Read(request), Task.Sender.LOCAL, deadlineAt, outcome -> done.accept(countResponse(outcome)));
+    }
+
+    public Inquiries inquiries() {
+        return inquiries;
     }
 
     public void receive(int from, Relay relay) {
-        Runnable handBack = () -> node.send(from, new Relayed(relay.id(), true, null));
-        if (!serving.getAsBoolean()
-                || !horizon.isInTouch()
-                || node.now() < trailingUntil
-                || (admission.wantsHelp() && !relay.pooled())) {
-            handBack.run();
-            return;
-        }
-        Request request = relay.request();
-        Consumer<Response> done = response -> {
-            if (relay.pooled() && isPeculiar(response)) {
-                handBack.run();
-            } else {
-                node.outbox().sendSoon(from, new Relayed(relay.id(), local.breadth.isWide(request), response));
-            }
-        };
-        try {
-            long allowedMicros =
-                    Math.clamp(relay.allowedMicros(), 0, node.limits().micros(Limit.MAX_DEADLINE_MS));
-            OpenRead reading = take(request, relay.frame(), allowedMicros, done);
-            reading.relays = Relays.MOST;
-            reading.declined = Relays.MOST;
-            reading.handBack = relay.pooled() ? handBack : null;
-            int origin = node.topology().groupOf(from);
-            if (origin != node.group() && (relay.frame() < 0 || request.consistency() != Consistency.FRAME)) {
-                reading.witness = origin;
-            }
-            review(reading);
-        } catch (Refusal e) {
-            done.accept(e.failure());
-        }
+        ensureLanes();
+        server.receive(from, relay);
     }
 
     public void receive(int from, Relayed relayed) {
-        OpenRead reading = open.get(relayed.id());
-        Response response = relayed.response();
-        if (reading == null) {
-            return;
-        }
-        if (response == null || (response instanceof Failure failure && mayDoBetter(reading, failure))) {
-            relays.declined(reading, from);
-            return;
-        }
-        if (response instanceof Failure failure && reading.pooled && isRunnersOwn(failure)) {
-            if (reading.runner == from) {
-                relays.leaveRunner(reading);
-                reading.declined++;
-                runOrRelay(reading);
-            }
-            return;
-        }
-        if (!reading.pooled && response instanceof Answer) {
-            admission.helped();
-        }
-        if (!relayed.wide() && response instanceof Answer) {
-            local.breadth.narrowed(reading.request);
-        }
-        answer(reading, response);
+        relays.receive(from, relayed);
     }
 
-    /** Takes back the reads that a runner had. */
     public void linkDown(int peer) {
-        pool.linkDown(peer);
-        for (OpenRead reading : open.values()) {
-            if (reading.runner == peer) {
-                relays.declined(reading, peer);
-            }
-        }
+        fetches.linkDown(peer);
+        relays.linkDown(peer);
     }
 
+    /** Does what the lanes have asked for. It comes before the turns of those whom they ask. */
     public void turn() {
-        List<OpenRead> due = new ArrayList<>();
-        for (OpenRead reading : open.values()) {
-            if (node.timers().isDue(reading.reviewAt)) {
-                due.add(reading);
-            }
+        ensureLanes();
+        footprint.reconcile(node.memory());
+        fetches.checkLoans();
+        if (ownLanes != null) {
+            ownLanes.turn(mailbox);
         }
-        due.forEach(this::review);
+        mailbox.drain();
+        if (!loading.isEmpty()) {
+            loading.removeIf(this::isOver);
+        }
+        fetches.turn();
+        relays.turn();
+        assignments.turn();
+        if (fetches.isBusy() && count() >= CROWD) {
+            node.load().crowded(node.now());
+        }
     }
 
+    /** Sends the reads that updates have asked for in this turn. */
+    public void flush() {
+        if (inquiries.flush()) {
+            relays.turn();
+            assignments.turn();
+        }
+    }
+
+    /** The reads, and the pieces of work for others, that have no outcome yet. */
     public int count() {
-        return open.size();
+        return Math.max(
+                assignments.count(),
+                assignments.lanes().stream().mapToInt(Lane::count).sum());
     }
 
-    private OpenRead take(Request request, long frame, long allowedMicros, Consumer<Response> done) throws Refusal {
-        long oldest = Math.max(frame, tokens.frameOf(request.token()));
-        admission.open(open.size(), request.argument().length);
-        if (!open.isEmpty()) {
-            relays.overlapped();
+    public void gauges(BiConsumer<String, Long> gauge) {
+        gauge.accept("open_reads", (long) count());
+        gauge.accept("open_long_reads", (long) assignments.longReads());
+        gauge.accept("open_relays", (long) relays.count());
+        gauge.accept("open_fetches", (long) fetches.count());
+    }
+
+    /** Any thread: has the replica's thread do something in its next turn. */
+    void post(Runnable letter) {
+        mailbox.post(letter);
+    }
+
+    /** Any thread: whether this node leaves reads to the readers, and one of those may be well. */
+    boolean mayUseReader(long now) {
+        return !node.settings().isReader() && targets.mayHaveReader(now);
+    }
+
+    /** Any thread: what a client is told. */
+    Response countResponse(Outcome outcome) {
+        Response response = ((Outcome.Replied) outcome).response();
+        switch (response) {
+            case Failure failure -> node.counters().failed(failure.code());
+            case Answer _ -> node.counters().increment(Counter.READS);
         }
-        node.clock().hearToken(oldest);
-        OpenRead reading = new OpenRead(nextId++, request, oldest, node.now() + allowedMicros, done);
-        open.put(reading.id, reading);
-        return reading;
+        return response;
     }
 
-    private void answer(OpenRead reading, Response response) {
-        if (close(reading)) {
-            reading.done.accept(response);
-        }
+    void toReader(Work work, long deadlineAt, Consumer<Outcome> done) {
+        relays.send(work, deadlineAt, targets.readers(), done);
     }
 
-    /** Returns whether it was still open. */
-    private boolean close(OpenRead reading) {
-        if (open.remove(reading.id) == null) {
-            return false;
-        }
-        admission.close(reading.request.argument().length);
-        relays.leaveRunner(reading);
-        return true;
-    }
-
-    private long frameFor(OpenRead reading) {
-        if (!serving.getAsBoolean()) {
-            return -1;
-        }
-        return local.frames.isPrompt() ? Math.max(local.frames.stable(), reading.oldest) : -1;
-    }
-
-    /** Whether this replica is likely to serve a frame promptly. */
-    private boolean isFit(long frame) {
-        return frame >= 0 && horizon.isInTouch() && (node.now() >= trailingUntil || ledger.hasSealed(frame));
-    }
-
-    /** Whether a refusal may be due to where the read ran. A saturated runner's goes to the sender to judge. */
-    private boolean isPeculiar(Response response) {
-        return response instanceof Failure failure
-                && (failure.code() == Code.UNAVAILABLE
-                        || (failure.code() == Code.OVERLOADED && !node.load().isSaturated()));
-    }
-
-    /** A node whose own group has stalled may be unable to serve a read that this one can. */
-    private boolean mayDoBetter(OpenRead reading, Failure failure) {
-        return failure.code() == Code.UNAVAILABLE && (reading.runsHere() || isFit(frameFor(reading)));
-    }
-
-    /**
-     * Whether a runner's refusal may stem from its own load, or from its group's release. Neither may cost another
-     * group a read. Where this node is short of processor too, the read is shed.
-     */
-    private boolean isRunnersOwn(Failure failure) {
-        return switch (failure.code()) {
-            case NOT_FOUND, BAD_REQUEST -> true;
-            case OVERLOADED -> !node.load().isSaturated() && !node.load().isStarved();
-            default -> false;
-        };
-    }
-
-    private void runHere(OpenRead reading, long frame) {
-        Failure tooBusy = admission.begin();
-        if (relays.belongsToPool(reading)) {
-            pool.ran(admission.isCrowded());
-        }
-        if (tooBusy != null) {
-            answer(reading, tooBusy);
+    /** Offers a read that is stuck here. When every node is stuck that would only add to their load, so it is rationed. */
+    void toAnother(Work work, long deadlineAt, Consumer<Outcome> done) {
+        credit = Math.min(MOST_CREDIT, credit + 1);
+        if (credit < OFFER_COST) {
+            done.accept(new Outcome.Declined());
             return;
         }
-        reading.frame = frame;
-        reading.reviewIn(reading.handBack == null ? OWN_SEAL_MICROS : Relays.PATIENCE_MICROS / 2, node);
-        long offset = node.clock().offset();
-        local.run(reading.request, reading.oldest, reading.witness, reading.deadlineAt, response -> {
-            admission.ended();
-            if (node.clock().offset() - offset <= node.limits().micros(Limit.BLOCK_INTERVAL_MS)) {
-                answer(reading, response);
-            } else {
-                runAgain(reading);
+        credit -= OFFER_COST;
+        relays.send(work, deadlineAt, targets.others(), outcome -> {
+            if (outcome instanceof Outcome.Replied(Answer _, int _)) {
+                credit = Math.min(MOST_CREDIT, credit + 2 * OFFER_COST);
             }
+            done.accept(outcome);
         });
     }
 
-    /** The frame was picked by a clock that turned out to be behind, perhaps that of a group whose rows were read. */
-    private void runAgain(OpenRead reading) {
-        long frame = frameFor(reading);
-        if (frame >= 0 && open.containsKey(reading.id)) {
-            runHere(reading, frame);
-        } else {
-            answer(reading, stale());
-        }
+    void toGroup(int group, Work work, long deadlineAt, Consumer<Outcome> done) {
+        relays.send(work, deadlineAt, targets.replicasOf(group, fetches.steadyReplica(group)), done);
     }
 
-    /** Decides what to try next for a read that has no answer yet. */
-    private void review(OpenRead reading) {
-        if (reading.runsHere()) {
-            reviewRunning(reading);
-        } else if (reading.runner != Pool.NOBODY) {
-            reviewPooled(reading);
-        } else {
-            if (reading.relayedTo >= 0 && reading.reviewAt > 0) {
-                relays.avoid(reading.relayedTo);
-            }
-            runOrRelay(reading);
-        }
+    /** Has a group commit a block, and gives null or why it did not. */
+    void barrier(int group, long deadlineAt, Consumer<@Nullable Failure> done) {
+        submissions.submit(
+                group,
+                new Command.Barrier(),
+                0,
+                deadlineAt,
+                (response, _) -> done.accept(
+                        response instanceof Failure failure ? new Failure(Code.UNAVAILABLE, failure.message()) : null));
     }
 
-    private void reviewRunning(OpenRead reading) {
-        reading.reviewAt = Long.MAX_VALUE;
-        if (ledger.hasSealed(reading.frame)) {
-            return;
-        }
-        if (reading.handBack == null) {
-            trailingUntil = relays.toAnyone(reading, reading.frame) ? node.now() + TRAILING_MICROS : trailingUntil;
-        } else if (node.load().isStarved() && horizon.isInTouch()) {
-            // Where cores are short, every seal is late.
-            reading.reviewIn(Relays.PATIENCE_MICROS / 2, node);
-        } else if (close(reading)) {
-            reading.handBack.run();
-            trailingUntil = node.now() + TRAILING_MICROS;
-        }
+    void load(byte @Nullable [] deployment, long deadlineAt, Runnable loaded) {
+        loading.add(new Loading(deployment, deadlineAt, loaded));
     }
 
-    private void reviewPooled(OpenRead reading) {
-        if (node.now() >= reading.deadlineAt) {
-            String runner = node.topology().nodeName(reading.runner);
-            answer(
-                    reading,
-                    new Failure(Code.DEADLINE, "the read missed its deadline, waiting for " + runner + " to run it"));
-            return;
+    private boolean isOver(Loading wanted) {
+        if (catalogs.of(wanted.deployment()) == null) {
+            return node.timers().isDue(wanted.deadlineAt());
         }
-        long frame = frameFor(reading);
-        boolean mine = switch (relays.judgeRunner(reading)) {
-            case WAIT -> false;
-            case TRY_ANOTHER -> !relays.toRunner(reading, frame, isFit(frame));
-            case RUN_HERE -> true;
-        };
-        if (mine) {
-            runOrRelay(reading);
-        }
+        wanted.loaded().run();
+        return true;
     }
 
-    private void runOrRelay(OpenRead reading) {
-        long frame = frameFor(reading);
-        boolean timely = node.now() < reading.deadlineAt;
-        if (frame >= 0 && timely) {
-            runHere(reading, frame);
-        } else if (!timely || (!relays.toAnyone(reading, frame) && isHopeless(reading))) {
-            answer(reading, stale());
-        } else if (reading.reviewAt <= node.now()) {
-            reading.reviewIn(Relays.PATIENCE_MICROS, node);
+    private void ensureLanes() {
+        if (ownLanes == null && !assignments.hasHadLanes()) {
+            ownLanes = new OwnLanes(this);
         }
-    }
-
-    /**
-     * Whether no other node has the read, and this one will not soon be back in touch. It will after an election, or after
-     * its next turn if it is its own majority.
-     */
-    private boolean isHopeless(OpenRead reading) {
-        boolean soonInTouch = serving.getAsBoolean() && (node.topology().replicas() == 1 || horizon.expectsLeader());
-        return reading.declined >= reading.relays && !soonInTouch;
-    }
-
-    private Failure stale() {
-        String why = serving.getAsBoolean()
-                ? " has lost touch with the leader of its group ("
-                        + node.limits().describe(Limit.STALENESS_MS) + ")"
-                : " is still recovering";
-        return new Failure(
-                Code.UNAVAILABLE,
-                node.topology().nodeName(node.self()) + why + ", and no other node would take the read");
     }
 }

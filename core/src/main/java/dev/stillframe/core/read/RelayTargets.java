@@ -1,51 +1,158 @@
 package dev.stillframe.core.read;
 
-import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
-import java.util.Arrays;
-import java.util.function.IntPredicate;
+import dev.stillframe.core.node.Node;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntConsumer;
 
-/** Takes turns among the other groups, or among its siblings if there are none, to spread the reads that are relayed. */
+/** Which nodes this one sends its work to. Soft state: being wrong costs time only. */
 final class RelayTargets {
-    private final Settings settings;
-    private final int[] replicas;
+    /** The nodes to try for one piece of work. */
+    @FunctionalInterface
+    interface Line {
+        /** {@link Topology#NO_NODE} once there are no more. */
+        int next();
+    }
+
+    /** How long a node that has declined is left alone, and how often a silent one is asked for a sign of life. */
+    private static final long REST_MICROS = 100_000;
+
+    /** Keeping to one reader makes batches large, so another must have this much less under way to be preferred. */
+    private static final int LOYALTY = 8;
+
+    private static final int MOST_READERS = 2;
+    private static final int MOST_OTHERS = 4;
+
+    private final Node node;
+    private final int[] underWay;
+    private final long[] restsUntil;
+    private final BitSet silent = new BitSet();
+
+    /** The silent readers that some work would have gone to. */
+    private final BitSet missed = new BitSet();
+
     private int turn;
-    private int nearTurn;
+    private volatile long readersRestUntil;
 
-    RelayTargets(Settings settings) {
-        this.settings = settings;
-        this.replicas = new int[settings.topology().groups()];
-        Arrays.fill(replicas, settings.replica());
+    RelayTargets(Node node) {
+        this.node = node;
+        this.underWay = new int[node.settings().nodeRoom()];
+        this.restsUntil = new long[underWay.length];
     }
 
-    int next() {
-        Topology topology = settings.topology();
-        if (topology.groups() == 1) {
-            turn = (turn + 1) % (topology.replicas() - 1);
-            return (settings.replica() + 1 + turn) % topology.replicas();
+    /** Any thread: false if a trip to the readers would only find that none is to be had. */
+    boolean mayHaveReader(long now) {
+        return now >= readersRestUntil && !node.topology().readers().isEmpty();
+    }
+
+    /** The readers that are well, the least busy first. */
+    Line readers() {
+        return limited(MOST_READERS, this::bestReader);
+    }
+
+    /** Nodes that are unlikely to share this one's trouble: the readers, and then replicas of each other group in turn. */
+    Line others() {
+        return limited(MOST_OTHERS, () -> {
+            int reader = bestReader();
+            return reader != Topology.NO_NODE ? reader : nextVoter();
+        });
+    }
+
+    /** Each replica of a group once, whatever is known of it. */
+    Line replicasOf(int group, int first) {
+        List<Integer> nodes = new ArrayList<>(
+                node.topology().hasGroup(group) ? node.topology().nodesOf(group) : List.of());
+        Collections.rotate(nodes, -first);
+        Iterator<Integer> each = nodes.iterator();
+        return () -> each.hasNext() ? each.next() : Topology.NO_NODE;
+    }
+
+    void count(int target, int more) {
+        if (target != Topology.NO_NODE) {
+            underWay[target] += more;
         }
-        turn = (turn + 1) % (topology.groups() - 1);
-        int group = (settings.group() + 1 + turn) % topology.groups();
-        return topology.node(group, replicas[group]);
     }
 
-    /** The next replica with this node's number that is {@code near}, or any node if none is. */
-    int next(IntPredicate near) {
-        Topology topology = settings.topology();
-        for (int left = topology.groups(); left > 0; left--) {
-            nearTurn = (nearTurn + 1) % topology.groups();
-            int node = topology.node((settings.group() + nearTurn) % topology.groups(), settings.replica());
-            if (near.test(node)) {
-                return node;
+    void heard(int peer) {
+        if (silent.get(peer)) {
+            silent.clear(peer);
+            restsUntil[peer] = 0;
+            readersRestUntil = 0;
+        }
+    }
+
+    void declined(int peer) {
+        restsUntil[peer] = node.now() + REST_MICROS;
+    }
+
+    void fellSilent(int peer) {
+        silent.set(peer, node.topology().isReader(peer));
+        declined(peer);
+    }
+
+    /** Gives each silent reader that is due to be asked. It gets no work until it has answered. */
+    void forEachToProbe(IntConsumer probe) {
+        for (int peer = missed.nextSetBit(0); peer >= 0; peer = missed.nextSetBit(peer + 1)) {
+            declined(peer);
+            probe.accept(peer);
+        }
+        missed.clear();
+    }
+
+    private int bestReader() {
+        List<Integer> readers = node.topology().readers();
+        int best = Topology.NO_NODE;
+        for (int i = 0; i < readers.size(); i++) {
+            int reader = readers.get((node.self() + i) % readers.size());
+            if (reader == node.self() || node.now() < restsUntil[reader]) {
+                continue;
+            }
+            if (silent.get(reader)) {
+                missed.set(reader);
+            } else if (best == Topology.NO_NODE || underWay[reader] + LOYALTY <= underWay[best]) {
+                best = reader;
             }
         }
-        return next();
+        if (best == Topology.NO_NODE) {
+            readersRestUntil = node.now() + REST_MICROS / 4;
+        }
+        return best;
     }
 
-    void avoid(int node) {
-        Topology topology = settings.topology();
-        if (replicas[topology.groupOf(node)] == topology.replicaOf(node)) {
-            replicas[topology.groupOf(node)] = (topology.replicaOf(node) + 1) % topology.replicas();
+    /** A sibling only if there is no other group, since it is its own group that a node most often loses. */
+    private int nextVoter() {
+        Topology topology = node.topology();
+        List<Integer> groups = topology.groupNumbers();
+        int place = Math.max(0, groups.indexOf(node.group()));
+        for (int left = groups.size(); left > 0; left--) {
+            turn = (turn + 1) % groups.size();
+            int group = groups.get((place + turn) % groups.size());
+            int found = group == node.group() && groups.size() > 1 ? Topology.NO_NODE : restedReplica(group);
+            if (found != Topology.NO_NODE) {
+                return found;
+            }
         }
+        return Topology.NO_NODE;
+    }
+
+    private int restedReplica(int group) {
+        List<Integer> nodes = node.topology().nodesOf(group);
+        int best = Topology.NO_NODE;
+        for (int i = 0; i < nodes.size(); i++) {
+            int peer = nodes.get((node.self() + i) % nodes.size());
+            if (peer != node.self() && (best == Topology.NO_NODE || restsUntil[peer] < restsUntil[best])) {
+                best = peer;
+            }
+        }
+        return best != Topology.NO_NODE && restsUntil[best] <= node.now() ? best : Topology.NO_NODE;
+    }
+
+    private static Line limited(int most, Line line) {
+        int[] left = {most};
+        return () -> left[0]-- > 0 ? line.next() : Topology.NO_NODE;
     }
 }

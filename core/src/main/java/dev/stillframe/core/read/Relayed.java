@@ -1,20 +1,15 @@
 package dev.stillframe.core.read;
 
-import dev.stillframe.core.call.Response;
 import dev.stillframe.core.link.LinkMessage;
 import dev.stillframe.core.link.Tag;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The answer to a {@link Relay}, or null if that node will not run it.
- *
- * @param wide whether that node finds the read's method wide
- */
-public record Relayed(long id, boolean wide, @Nullable Response response) implements LinkMessage {
+/** The answer to a {@link Relay}. With no outcome, it says that the work goes on. */
+public record Relayed(long id, @Nullable Outcome outcome) implements LinkMessage {
     public static Relayed read(Decoder in) {
-        return new Relayed(in.i64(), in.bool(), in.bool() ? Response.read(in) : null);
+        return new Relayed(in.i64(), in.bool() ? Outcome.read(in) : null);
     }
 
     @Override
@@ -24,9 +19,9 @@ public record Relayed(long id, boolean wide, @Nullable Response response) implem
 
     @Override
     public void write(Encoder out) {
-        out.i64(id).bool(wide).bool(response != null);
-        if (response != null) {
-            Response.write(response, out);
+        out.i64(id).bool(outcome != null);
+        if (outcome != null) {
+            Outcome.write(outcome, out);
         }
     }
 }

@@ -1,149 +1,168 @@
 package dev.stillframe.core.read;
 
-import dev.stillframe.core.frame.Horizon;
+import dev.stillframe.core.call.Code;
+import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.call.Request;
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.node.Node;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
- * Sends reads whole to other nodes. Under load the wide ones go to a runner of the {@link Pool}. One that a trailing
- * replica cannot serve goes to any node of another group, which can fetch this group's rows from a better replica.
+ * Sends work to other nodes, one after another, until one does it. A node that takes long is asked whether it is still
+ * at it, and is left only if it declines or is silent. So work that is slow, or stalls a thread, is never passed on to do
+ * the same to the next node.
  */
 final class Relays {
-    static final int MOST = 6;
-    static final long PATIENCE_MICROS = 130_000;
+    /** How long an answer, and then the word that one is coming, are waited for. */
+    static final long PATIENCE_MICROS = 60_000;
 
-    /** How long a runner that is alive may take over a read. A shorter deadline leaves no time to recover from that. */
-    private static final long RUNNER_MICROS = 3 * PATIENCE_MICROS;
+    /** Work with larger arguments stays where it arrived. */
+    static final long MOST_ARGUMENT_BYTES = 256 << 10;
 
-    private static final long LEAST_POOLED_MICROS = 2 * RUNNER_MICROS;
+    /** A target's deadline is this much earlier, so that its own verdict on a late read arrives in time. */
+    private static final long RETURN_MICROS = 20_000;
 
-    /** Reads are pooled for this long after two have overlapped. A lone client keeps the shortest way. */
-    private static final long POOLING_MICROS = 2_000_000;
+    private static final class Trip {
+        final Work work;
+        final long deadlineAt;
+        final RelayTargets.Line line;
+        final Consumer<Outcome> done;
+        int target = Topology.NO_NODE;
+        long dueAt;
+
+        /** Whether its target has been asked, and has not yet said, that it is still at it. */
+        boolean doubted;
+
+        Trip(Work work, long deadlineAt, RelayTargets.Line line, Consumer<Outcome> done) {
+            this.work = work;
+            this.deadlineAt = deadlineAt;
+            this.line = line;
+            this.done = done;
+        }
+    }
 
     private final Node node;
-    private final Horizon horizon;
-    private final Pool pool;
-    private final Breadth breadth;
-    private final Voucher voucher;
     private final RelayTargets targets;
-    private long poolingUntil;
 
-    Relays(Node node, Horizon horizon, Pool pool, Breadth breadth, Voucher voucher) {
+    /** Bounded by the reads that the lanes have admitted, and by the leader's backlog. */
+    private final Map<Long, Trip> trips = new LinkedHashMap<>();
+
+    private long nextId;
+    private long nextDueAt = Long.MAX_VALUE;
+
+    Relays(Node node, RelayTargets targets) {
         this.node = node;
-        this.horizon = horizon;
-        this.pool = pool;
-        this.breadth = breadth;
-        this.voucher = voucher;
-        this.targets = new RelayTargets(node.settings());
+        this.targets = targets;
+        // A late answer to an earlier run of this node must not match anything.
+        this.nextId = node.host().random().nextLong();
     }
 
-    void overlapped() {
-        poolingUntil = node.now() + POOLING_MICROS;
+    /** {@code done} is called once, by the deadline, and perhaps before this returns. */
+    void send(Work work, long deadlineAt, RelayTargets.Line line, Consumer<Outcome> done) {
+        long id = nextId++;
+        Trip trip = new Trip(work, deadlineAt, line, done);
+        trips.put(id, trip);
+        tryNext(id, trip);
     }
 
-    boolean belongsToPool(OpenRead reading) {
-        return node.now() < poolingUntil && breadth.isWide(reading.request);
-    }
-
-    /**
-     * Returns whether the read has gone to a runner.
-     *
-     * @param frame the oldest that this node would use, or -1
-     * @param fit whether this node could run it
-     */
-    boolean toRunner(OpenRead reading, long frame, boolean fit) {
-        if (!(belongsToPool(reading) || isColdFor(reading))
-                || reading.relays >= MOST / 2
-                || reading.deadlineAt - node.now() + PATIENCE_MICROS * reading.relays < LEAST_POOLED_MICROS) {
-            return false;
+    void receive(int from, Relayed relayed) {
+        targets.heard(from);
+        Trip trip = trips.get(relayed.id());
+        Outcome outcome = relayed.outcome();
+        if (trip == null) {
+            return;
         }
-        reading.runner = pool.pick(fit);
-        if (reading.runner == Pool.NOBODY) {
-            return false;
-        }
-        pool.sent(reading.runner);
-        node.counters().increment(Counter.READS_POOLED);
-        node.outbox().sendSoon(reading.runner, relay(reading, frame, reading.runner));
-        return true;
-    }
-
-    /** Returns whether the read has gone to another node. */
-    boolean toAnyone(OpenRead reading, long frame) {
-        if (reading.relays >= MOST || node.topology().nodes() == 1) {
-            return false;
-        }
-        // On a grid, any other node's answer would also load the relays between.
-        int target = node.settings().hasGrid() && reading.relays == 0
-                ? targets.next(peer ->
-                        node.router().isNeighbour(peer) && !node.router().isLagging(peer))
-                : targets.next();
-        node.send(target, relay(reading, frame, target));
-        return true;
-    }
-
-    /** Hears that a node will not, or did not, answer a read. */
-    void declined(OpenRead reading, int by) {
-        targets.avoid(by);
-        reading.declined++;
-        reading.reviewAt = by == reading.relayedTo ? 0 : reading.reviewAt;
-    }
-
-    void avoid(int peer) {
-        targets.avoid(peer);
-    }
-
-    /**
-     * Decides about a read that its runner has not answered. Where cores are short every node is slow, and running the
-     * read again elsewhere would make them shorter still, so a starved node waits for as long as the deadline allows.
-     */
-    Verdict judgeRunner(OpenRead reading) {
-        boolean starved = node.load().isStarved();
-        long heardSince = node.now() - (starved ? RUNNER_MICROS : PATIENCE_MICROS);
-        if (reading.reviewAt == 0 || !pool.hasHeardSince(reading.runner, heardSince)) {
-            pool.shun(reading.runner);
-            leaveRunner(reading);
-            return Verdict.TRY_ANOTHER;
-        }
-        if (node.now() - reading.relayedAt < RUNNER_MICROS
-                || (starved && reading.deadlineAt - node.now() > RUNNER_MICROS)) {
-            reading.reviewIn(PATIENCE_MICROS, node);
-            return Verdict.WAIT;
-        }
-        // The runner may be cut off from a group that this node can reach, even from this node's own.
-        leaveRunner(reading);
-        return Verdict.RUN_HERE;
-    }
-
-    enum Verdict {
-        WAIT,
-        TRY_ANOTHER,
-        RUN_HERE
-    }
-
-    void leaveRunner(OpenRead reading) {
-        if (reading.runner != Pool.NOBODY) {
-            pool.back(reading.runner);
-            reading.runner = Pool.NOBODY;
+        if (outcome == null) {
+            trip.doubted &= from != trip.target;
+        } else if (!(outcome instanceof Outcome.Declined)) {
+            end(relayed.id(), trip, outcome);
+        } else if (from == trip.target) {
+            targets.declined(from);
+            tryNext(relayed.id(), trip);
         }
     }
 
-    /** The first run of a method holds a new JVM up for tenths of a second, which a pool that is at work can spare it. */
-    private boolean isColdFor(OpenRead reading) {
-        return pool.hasWarmRunner() && breadth.isUnknown(reading.request);
+    void linkDown(int peer) {
+        targets.fellSilent(peer);
+        for (Trip trip : trips.values()) {
+            if (trip.target == peer) {
+                trip.doubted = true;
+                dueAt(trip, 0);
+            }
+        }
     }
 
-    private Relay relay(OpenRead reading, long frame, int target) {
-        reading.relays++;
-        reading.relayedTo = target;
-        reading.pooled = reading.runner != Pool.NOBODY;
-        reading.relayedAt = node.now();
-        reading.reviewIn(PATIENCE_MICROS, node);
-        node.counters().increment(Counter.READS_RELAYED);
-        return new Relay(
-                reading.id,
-                Math.max(0, reading.deadlineAt - node.now()),
-                horizon.isInTouch() ? frame : Math.max(frame, voucher.frame()),
-                reading.pooled,
-                reading.request);
+    void turn() {
+        targets.forEachToProbe(peer -> node.send(peer, new Relay(nextId++, 0, null)));
+        if (trips.isEmpty() || !node.timers().isDue(nextDueAt)) {
+            return;
+        }
+        nextDueAt = Long.MAX_VALUE;
+        for (long id : List.copyOf(trips.keySet())) {
+            Trip trip = Objects.requireNonNull(trips.get(id));
+            if (trip.dueAt <= node.now()) {
+                review(id, trip);
+            } else {
+                dueAt(trip, trip.dueAt);
+            }
+        }
+        node.timers().wakeAt(nextDueAt);
+    }
+
+    int count() {
+        return trips.size();
+    }
+
+    private void review(long id, Trip trip) {
+        if (node.now() >= trip.deadlineAt) {
+            String target = node.topology().nodeName(trip.target);
+            Request call = trip.work.request();
+            String why = call.service() + "." + call.method() + " missed its deadline, waiting for " + target;
+            end(id, trip, Outcome.refused(new Failure(Code.DEADLINE, why)));
+        } else if (trip.doubted) {
+            targets.fellSilent(trip.target);
+            tryNext(id, trip);
+        } else {
+            trip.doubted = true;
+            node.send(trip.target, new Relay(id, 0, null));
+            dueAt(trip, node.now() + PATIENCE_MICROS);
+        }
+    }
+
+    private void tryNext(long id, Trip trip) {
+        aim(trip, trip.line.next());
+        if (trip.target == Topology.NO_NODE) {
+            end(id, trip, new Outcome.Declined());
+            return;
+        }
+        long leftMicros = Math.max(0, trip.deadlineAt - node.now());
+        trip.doubted = false;
+        dueAt(trip, node.now() + PATIENCE_MICROS);
+        node.send(trip.target, new Relay(id, leftMicros - Math.min(RETURN_MICROS, leftMicros / 8), trip.work));
+        if (trip.work instanceof Work.Read) {
+            node.counters().increment(Counter.READS_RELAYED);
+        }
+    }
+
+    private void end(long id, Trip trip, Outcome outcome) {
+        trips.remove(id);
+        aim(trip, Topology.NO_NODE);
+        trip.done.accept(outcome);
+    }
+
+    private void aim(Trip trip, int target) {
+        targets.count(trip.target, -1);
+        targets.count(target, 1);
+        trip.target = target;
+    }
+
+    private void dueAt(Trip trip, long micros) {
+        trip.dueAt = Math.min(micros, trip.deadlineAt);
+        nextDueAt = Math.min(nextDueAt, trip.dueAt);
     }
 }

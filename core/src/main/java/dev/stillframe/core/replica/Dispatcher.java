@@ -9,13 +9,7 @@ import dev.stillframe.core.feed.ProvenPiece;
 import dev.stillframe.core.feed.Subscribe;
 import dev.stillframe.core.feed.TableSizes;
 import dev.stillframe.core.fetch.Behind;
-import dev.stillframe.core.fetch.Changes;
-import dev.stillframe.core.fetch.Copied;
-import dev.stillframe.core.fetch.Copy;
 import dev.stillframe.core.fetch.Fetch;
-import dev.stillframe.core.fetch.Follow;
-import dev.stillframe.core.fetch.Move;
-import dev.stillframe.core.fetch.Moved;
 import dev.stillframe.core.frame.Ask;
 import dev.stillframe.core.frame.Confirmation;
 import dev.stillframe.core.link.Bypass;
@@ -31,7 +25,6 @@ import dev.stillframe.core.node.Node;
 import dev.stillframe.core.proof.Attest;
 import dev.stillframe.core.proof.Attested;
 import dev.stillframe.core.propose.Proposer;
-import dev.stillframe.core.read.Effort;
 import dev.stillframe.core.read.Relay;
 import dev.stillframe.core.read.Relayed;
 import dev.stillframe.core.reproduce.Finding;
@@ -63,7 +56,7 @@ final class Dispatcher {
         node.timers().refresh();
         Decoder in = new Decoder(batch, offset, length);
         node.clock().hear(in.i64());
-        protocols.pool.heard(from);
+
         while (in.remaining() > 0) {
             Tag tag = in.oneOf(TAGS);
             int size = in.count();
@@ -90,18 +83,13 @@ final class Dispatcher {
             }
             case SUSPICION -> protocols.serviceJobs.quarantine().receive(Suspicion.read(in));
 
-            case FOLLOW -> protocols.rowServer.follow(from, Follow.read(in));
             case FETCH -> protocols.rowServer.fetch(from, Fetch.read(in));
-            case COPY -> protocols.rowServer.copy(from, Copy.read(in));
-            case COPIED -> protocols.source.copied(from, Copied.read(in));
-            case MOVE -> protocols.rowServer.move(from, Move.read(in));
-            case CHANGES -> protocols.source.changes(from, Changes.read(in));
-            case FETCHED -> protocols.source.fetched(from, in);
-            case MOVED -> protocols.source.moved(from, Moved.read(in));
-            case BEHIND -> protocols.source.behind(from, Behind.read(in));
+
+            case FETCHED -> protocols.fetches.fetched(from, in);
+
+            case BEHIND -> protocols.fetches.behind(from, Behind.read(in));
             case RELAY -> protocols.reads.receive(from, Relay.read(in));
             case RELAYED -> protocols.reads.receive(from, Relayed.read(in));
-            case EFFORT -> protocols.pool.receive(from, Effort.read(in));
             case SUBSCRIBE -> protocols.feedServer.receive(from, Subscribe.read(in));
             case BLOCKS -> protocols.feeds.receive(from, Blocks.read(in));
             case ASK_TABLES -> protocols.tableServer.list(from);
@@ -116,11 +104,7 @@ final class Dispatcher {
             case VITALS -> protocols.survey.receive(from, Vitals.read(in));
             case HOP -> pass(Hop.read(in, topology));
             case PING -> node.outbox().receive(from, Ping.read(in));
-            case AVOID -> {
-                if (!node.outbox().bypasses().covers(from)) {
-                    protocols.source.avoid(from);
-                }
-            }
+
             case BYPASS ->
                 node.outbox()
                         .bypasses()
@@ -152,7 +136,7 @@ final class Dispatcher {
     private void pass(Hop hop) {
         if (hop.target() == node.self()) {
             dispatch(hop.origin(), hop.inner(), hop.body());
-        } else if (!protocols.source.intercept(hop)) {
+        } else {
             node.outbox().pass(hop);
         }
     }

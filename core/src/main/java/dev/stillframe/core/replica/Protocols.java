@@ -1,19 +1,17 @@
 package dev.stillframe.core.replica;
 
 import dev.stillframe.core.backup.Pins;
-import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.feed.FeedServer;
 import dev.stillframe.core.feed.Feeds;
 import dev.stillframe.core.feed.TableServer;
-import dev.stillframe.core.fetch.ClusterSource;
+import dev.stillframe.core.fetch.Fetches;
+import dev.stillframe.core.fetch.OwnRows;
 import dev.stillframe.core.fetch.RowServer;
 import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.proof.Proofs;
-import dev.stillframe.core.read.LocalReads;
-import dev.stillframe.core.read.Pool;
 import dev.stillframe.core.read.Reads;
 import dev.stillframe.core.store.Store;
 import dev.stillframe.core.submit.Submissions;
@@ -31,13 +29,12 @@ final class Protocols {
     final Feeds feeds;
     final FeedServer feedServer;
     final TableServer tableServer;
-    final ClusterSource source;
-    final Chains chains;
+    final Fetches fetches;
     final RowServer rowServer;
     final Submissions submissions;
     final Frames frames;
     final Updates updates;
-    final Pool pool;
+
     final Reads reads;
     final Proofs proofs;
     final Pins pins;
@@ -50,16 +47,10 @@ final class Protocols {
         this.survey = new Survey(node);
         this.tokens = new Tokens(node.settings().tokenSecret());
         Ledger ledger = replication.ledger;
-        this.source = new ClusterSource(node, ledger, replication.catalogs, replication::isServing);
-        this.chains = new Chains(
-                node.settings(),
-                node.memory(),
-                source,
-                node.counters(),
-                node.host()::monotonicMicros,
-                node.host().serviceLog());
+        OwnRows own = new OwnRows(ledger, replication::isServing, replication.horizon::isInTouch);
+        this.fetches = new Fetches(node, store, own);
         this.submissions =
-                new Submissions(node, tokens, replication.leaders, replication.horizon, source::steadyReplica);
+                new Submissions(node, tokens, replication.leaders, replication.horizon, fetches::steadyReplica);
         this.frames = replication.frames;
         this.feeds = new Feeds(node, store, frames);
         this.feedServer = new FeedServer(node, ledger, replication.horizon, replication::isServing);
@@ -67,9 +58,8 @@ final class Protocols {
         this.updates = new Updates(node, serviceJobs, ledger, replication.catalogs, frames, tokens, submissions);
         this.pins = new Pins(node, ledger, frames, replication::isServing);
         this.proofs = new Proofs(node, ledger, tokens, replication::isServing);
-        LocalReads local = new LocalReads(node, frames, chains, submissions, tokens, proofs);
-        this.rowServer = new RowServer(node, ledger, replication.horizon, chains, local::gate, replication::isServing);
-        this.pool = new Pool(node, replication.leaders);
-        this.reads = new Reads(node, ledger, replication.horizon, tokens, local, pool, replication::isServing);
+        this.rowServer = new RowServer(node, ledger, replication.horizon, replication::isServing);
+        this.reads = new Reads(
+                node, new Reads.Parts(store, frames, fetches, replication.catalogs, submissions, proofs, own));
     }
 }

@@ -24,7 +24,6 @@ import dev.stillframe.core.submit.Deployer;
 import dev.stillframe.core.submit.Parsed;
 import dev.stillframe.core.survey.Survey;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +37,7 @@ public final class Replica {
     private final Protocols protocols;
     private final Replication replication;
     private final Dispatcher dispatcher;
-    private final Rounds rounds;
-    private final List<Lane> lanes = new ArrayList<>();
+
     private @Nullable Runnable drained;
     private long drainUntil;
 
@@ -48,7 +46,6 @@ public final class Replica {
         this.protocols = new Protocols(node);
         this.replication = protocols.replication;
         this.dispatcher = new Dispatcher(node, protocols);
-        this.rounds = new Rounds(node, protocols.chains, protocols.source);
     }
 
     /** WritableRows a new group's first state to an empty disk. Any other empty disk belongs to a blank replica. */
@@ -70,7 +67,6 @@ public final class Replica {
     public void linkDown(int peer) {
         node.timers().refresh();
         node.router().linkDown(peer);
-        protocols.source.linkDown(peer);
         protocols.feeds.linkDown(peer);
         protocols.submissions.linkDown(peer);
         protocols.reads.linkDown(peer);
@@ -126,18 +122,17 @@ public final class Replica {
     /** The same, for an update that a lane has parsed if {@code parsed} is not null. */
     public void submit(Request request, @Nullable Parsed parsed, Consumer<Response> done) {
         node.timers().refresh();
-        Consumer<Response> counted = response -> {
+        if (!request.update()) {
+            protocols.reads.submit(request, done);
+            return;
+        }
+        protocols.updates.submit(request, parsed, response -> {
             switch (response) {
                 case Failure failure -> node.counters().failed(failure.code());
-                case Answer _ -> node.counters().increment(request.update() ? Counter.UPDATES : Counter.READS);
+                case Answer _ -> node.counters().increment(Counter.UPDATES);
             }
             done.accept(response);
-        };
-        if (request.update()) {
-            protocols.updates.submit(request, parsed, counted);
-        } else {
-            protocols.reads.submit(request, counted);
-        }
+        });
     }
 
     /**
@@ -145,13 +140,12 @@ public final class Replica {
      * in a simulation. Any thread may call the two wakers, which must only ask for a turn.
      */
     public Lane openLane(Runnable wakeLane, Runnable wakeReplica) {
-        lanes.add(new Lane(this::submit, wakeLane, wakeReplica));
-        return lanes.getLast();
+        return protocols.reads.openLane(false, wakeLane, wakeReplica);
     }
 
     /** Opens the one lane to which the others hand their long reads. It takes no clients' connections. */
     public Lane openSlowLane(Runnable wakeLane, Runnable wakeReplica) {
-        return openLane(wakeLane, wakeReplica);
+        return protocols.reads.openLane(true, wakeLane, wakeReplica);
     }
 
     /** Checks a jar, and installs or upgrades it in every group. */
@@ -188,22 +182,22 @@ public final class Replica {
             receive(node.self(), own, 0, own.length);
         }
         protocols.serviceJobs.turn();
-        replication.absorb(protocols.chains);
+        replication.absorb(protocols.reads.inquiries());
 
         protocols.feedServer.turn();
         protocols.feeds.turn();
         protocols.rowServer.turn();
-        lanes.forEach(Lane::forward);
+
         protocols.reads.turn();
         protocols.updates.turn();
-        rounds.advance();
+
         protocols.proofs.turn();
         protocols.pins.turn();
         protocols.submissions.turn();
         node.timers().refresh();
         replication.emit();
         protocols.frames.turn();
-        rounds.settle();
+        protocols.reads.flush();
         if (node.outbox().hasOwn() || replication.hasWork()) {
             node.timers().wakeAt(node.now());
         }

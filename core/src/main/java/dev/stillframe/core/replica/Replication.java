@@ -5,7 +5,6 @@ import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.certify.Certifier;
 import dev.stillframe.core.certify.Report;
 import dev.stillframe.core.certify.Reporter;
-import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.checkpoint.Checkpoints;
 import dev.stillframe.core.consensus.Raft;
 import dev.stillframe.core.frame.Ask;
@@ -20,6 +19,7 @@ import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.propose.Proposer;
 import dev.stillframe.core.propose.Replies;
+import dev.stillframe.core.read.Inquiries;
 import dev.stillframe.core.reproduce.Reproducer;
 import dev.stillframe.core.submit.Forward;
 import dev.stillframe.core.wire.Encoder;
@@ -113,7 +113,7 @@ final class Replication implements Raft.Events {
     }
 
     /** The first half of a turn: takes in what consensus has decided. */
-    void absorb(Chains chains) {
+    void absorb(Inquiries inquiries) {
         horizon.hearTerm(raft.term());
         applier.history().trim(ledger.certified().height());
         applier.catchUp();
@@ -126,7 +126,7 @@ final class Replication implements Raft.Events {
                 && ledger.certified().header().term() == ledTerm
                 && clockSearch.settle(ledger.tip().header())) {
             proposer = new Proposer(
-                    new Proposer.Parts(node, ledger, raft, catalogs, chains, jobs, leaders),
+                    new Proposer.Parts(node, ledger, raft, catalogs, inquiries, jobs, leaders),
                     horizon,
                     frames,
                     new Proposer.Events() {

@@ -92,14 +92,10 @@ final class Statuses {
         Replication replication = protocols.replication;
         Ledger ledger = replication.ledger;
         Map<String, Long> gauges = new LinkedHashMap<>();
-        gauges.put("open_reads", (long) protocols.reads.count());
+        protocols.reads.gauges(gauges::put);
         gauges.put("reads_awaiting_frames", (long) protocols.frames.count());
         gauges.put("open_updates", (long) protocols.updates.count());
         gauges.put("busy_percent", (long) node.load().busyPercent());
-        gauges.put("pool_runners", (long) protocols.pool.runners());
-        gauges.put("chains", (long) protocols.chains.count());
-        gauges.put("row_cache_bytes", protocols.source.cacheBytes());
-        gauges.put("result_cache_bytes", protocols.chains.resultBytes());
         protocols.feeds.gauges(gauges::put);
         gauges.put("feed_subscribers", (long) protocols.feedServer.subscribers());
         gauges.put("state_bytes", ledger.newestState().bytes());

@@ -34,6 +34,10 @@ public final class Budget {
         out.varint(subReads).varint(steps).varint(bytes);
     }
 
+    public Budget copy() {
+        return new Budget(subReads, steps, bytes);
+    }
+
     public long subReads() {
         return subReads;
     }

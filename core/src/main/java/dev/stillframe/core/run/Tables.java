@@ -29,9 +29,13 @@ public final class Tables {
     }
 
     public static byte[] keyOf(Shard shard, TableType table, Object key) {
-        Encoder out = new Encoder(32).i64(shard.prefixOf(table));
-        table.key().write(key, out);
-        return keyBytes(table, out);
+        return writeKey(shard, table, key, new Encoder(32)).toBytes();
+    }
+
+    /** Writes a row's key in the place of what a buffer held. */
+    public static Encoder writeKey(Shard shard, TableType table, Object key, Encoder out) {
+        table.key().write(key, out.truncate(0).i64(shard.prefixOf(table)));
+        return checked(table, out);
     }
 
     public static List<Row<Object, Object>> decode(TableType table, List<Entry> entries) {
@@ -57,16 +61,16 @@ public final class Tables {
     static Range prefixed(Shard shard, TableType table, Object[] components, int limit) {
         Encoder out = new Encoder(32).i64(shard.prefixOf(table));
         table.key().writePrefix(components, out);
-        byte[] prefix = keyBytes(table, out);
+        byte[] prefix = checked(table, out).toBytes();
         return new Range(prefix, StateKeys.after(prefix), checked(limit), false);
     }
 
-    private static byte[] keyBytes(TableType table, Encoder out) {
+    private static Encoder checked(TableType table, Encoder out) {
         if (out.size() > StateKeys.MAX_BYTES) {
             throw new IllegalArgumentException(
                     "a key of " + table.name() + " is longer than " + StateKeys.MAX_BYTES + " bytes");
         }
-        return out.toBytes();
+        return out;
     }
 
     private static int checked(int limit) {

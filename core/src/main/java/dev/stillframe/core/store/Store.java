@@ -54,7 +54,9 @@ public final class Store {
 
     /** A node with no group has little else to keep on its heap. */
     public static Store of(Settings settings) {
-        return new Store(settings.storeBytes(), settings.heapBytes() / 100 * (settings.hasGroup() ? 15 : 50));
+        return new Store(
+                settings.storeBytes(),
+                settings.heapBytes() / 100 * (settings.hasGroup() ? Settings.STORE_HEAP_PERCENT : 50));
     }
 
     /** A new way in, for one thread. */

@@ -21,6 +21,5 @@ record LoadWatch(SimulatedCluster cluster, Coverage coverage) {
         coverage.add("samples", 1);
         coverage.add("samples_paced", machine.replica().paceMicros() > 0 ? 1 : 0);
         coverage.add("samples_saturated", gauges.getOrDefault("busy_percent", 0L) >= SATURATED_PERCENT ? 1 : 0);
-        coverage.add("samples_with_several_runners", gauges.getOrDefault("pool_runners", 0L) > 1 ? 1 : 0);
     }
 }

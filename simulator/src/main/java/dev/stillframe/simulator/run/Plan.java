@@ -41,7 +41,6 @@ public record Plan(
                 .with(Limit.SNAPSHOT_WINDOW_MS, dice.oneOf(400, 2_000, 10_000))
                 .with(Limit.QUEUED_MESSAGES, dice.oneOf(3, 10_000, 10_000))
                 .with(Limit.BLOCK_INTERVAL_MS, dice.oneOf(1, 5, 5, 5))
-                .with(Limit.POOLED_READ_GROUPS, dice.oneOf(1, 1, 2, 4))
                 .with(Limit.CHECKPOINT_BYTES, dice.oneOf(1 << 10, 8 << 10, 64 << 10, 32 << 20));
         if (replicas <= 3 && dice.chance(0.25)) {
             topology = new Topology(dice.between(3, 7), replicas);

@@ -18,6 +18,36 @@ import org.junit.jupiter.params.provider.MethodSource;
 class PlantedBugsTest {
     private static final List<PlantedBug> BUGS = List.of(
             new PlantedBug(
+                    "A fresh read takes any frame",
+                    "read/ReadTask.java",
+                    "request.consistency() != Consistency.FRAME",
+                    "request.consistency() == Consistency.REPLICATED"),
+            new PlantedBug(
+                    "A lane takes its own group's rows from another frame",
+                    "read/LaneSource.java",
+                    "loan.frame() == frame",
+                    "loan.frame() <= frame"),
+            new PlantedBug(
+                    "A lane keeps a group's height from another frame",
+                    "read/LaneSource.java",
+                    "last.frame() == frame",
+                    "last.frame() <= frame"),
+            new PlantedBug(
+                    "A moved call's groups are left out of the answer",
+                    "chain/Moves.java",
+                    "chain.groups.heights().addAll(conclusion.heights());",
+                    ""),
+            new PlantedBug(
+                    "A call that moves is charged for the callees that it drops",
+                    "chain/Call.java",
+                    "abandonCallees(); state = State.AWAY;",
+                    "firstCallee = null; state = State.AWAY;"),
+            new PlantedBug(
+                    "A read waits for a reader that has fallen silent",
+                    "read/Relays.java",
+                    "} else if (trip.doubted) {",
+                    "} else if (trip.doubted && id == 0) {"),
+            new PlantedBug(
                     "A follower acknowledges before its sync",
                     "consensus/Following.java",
                     "Math.min(matchIndex, member.log.durableIndex())",
@@ -105,89 +135,12 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A path may be one call too deep",
                     "chain/Chain.java",
-                    "call.depth > limits()",
-                    "call.depth - 1 > limits()"),
+                    "call.depth > limits.get",
+                    "call.depth - 1 > limits.get"),
             new PlantedBug(
                     "A read ignores its token", "frame/Frames.java", "new Choice(this, token,", "new Choice(this, 0,"),
             new PlantedBug("A fresh read is only recent", "frame/Frames.java", "fresh || suspended ?", "suspended ?"),
             new PlantedBug("A frame ignores the staleness limit", "frame/Frames.java", "/ 100 * 99", "* 2"),
-            new PlantedBug(
-                    "A changed row stays in the cache",
-                    "fetch/Feed.java",
-                    "cache.changed(group, hash, block.stamp());",
-                    ""),
-            new PlantedBug(
-                    "A row is cached after its change has gone by",
-                    "cache/RowCache.java",
-                    "changedAt[hash & (changedAt.length - 1)] > frame",
-                    "frame < 0"),
-            new PlantedBug(
-                    "A copy skips the changes since its height",
-                    "fetch/Feed.java",
-                    "for (Changes.Block block : since.blocks())",
-                    "for (Changes.Block block : List.<Changes.Block>of())"),
-            new PlantedBug(
-                    "A changed row stays in a copy",
-                    "fetch/Feed.java",
-                    "cache.changed(group, hash, block.stamp()); copies.changed(group, hash, block.stamp());",
-                    "cache.changed(group, hash, block.stamp());"),
-            new PlantedBug(
-                    "A result outlives its table's change",
-                    "fetch/Feed.java",
-                    "tablesChangedAt[table] = block.stamp();",
-                    ""),
-            new PlantedBug(
-                    "A result is reused across a gap in the changes",
-                    "fetch/Feed.java",
-                    "Math.max(firstStamp, tablesChangedAt[table])",
-                    "tablesChangedAt[table]"),
-            new PlantedBug(
-                    "A result is reused at a frame that the changes have not reached",
-                    "chain/Lineage.java",
-                    "!chain.source().hasFollowed(group, call.group.frame())",
-                    "(!chain.source().hasFollowed(group, call.group.frame()) && group < 0)"),
-            new PlantedBug(
-                    "A result is reused at an earlier frame",
-                    "chain/Results.java",
-                    "hash, 0, call.group.frame())",
-                    "hash, 0, Long.MAX_VALUE)"),
-            new PlantedBug(
-                    "A result forgets the tables of a result that it reused",
-                    "chain/Lineage.java",
-                    "for (int table : reused.tables)",
-                    "for (int table : NONE)"),
-            new PlantedBug(
-                    "A reused result leaves its groups out of the answer",
-                    "chain/Lineage.java",
-                    "long rest = groups;",
-                    "long rest = 0;"),
-            new PlantedBug(
-                    "A reused result hides a cycle",
-                    "chain/Lineage.java",
-                    "contains(hops, hopOf(above))",
-                    "contains(NONE, hopOf(above))"),
-            new PlantedBug(
-                    "A reused result hides its depth", "chain/Lineage.java", "call.depth + depth >", "call.depth >"),
-            new PlantedBug(
-                    "A reused result hides its sub-reads",
-                    "chain/Lineage.java",
-                    "charge(call, subReads - 1,",
-                    "charge(call, 0,"),
-            new PlantedBug(
-                    "The cache of a node's own group misses a change",
-                    "fetch/ClusterSource.java",
-                    "feed.receive(Changes.after(feed.height(), ledger));",
-                    "Changes all = Changes.after(feed.height(), ledger); feed.receive(new Changes(all.height(), all.stamp(), all.blocks().stream().map(block -> new Changes.Block(block.stamp(), new dev.stillframe.core.ledger.Written(new int[0], block.written().tables()))).toList()));"),
-            new PlantedBug(
-                    "That cache is used at a frame that the changes have not reached",
-                    "fetch/ClusterSource.java",
-                    "hasFollowed(node.group(), group.frame()) ? ownFeed().find(key, hash, group.frame())",
-                    "hasFollowed(node.group(), 0) ? ownFeed().find(key, hash, Math.min(group.frame(), ownFeed().stamp()))"),
-            new PlantedBug(
-                    "A read waits for a runner that has fallen silent",
-                    "read/Relays.java",
-                    "boolean starved = node.load().isStarved();",
-                    "boolean starved = node.load().isStarved(); if (reading.reviewAt != 0) { reading.reviewIn(PATIENCE_MICROS, node); return Verdict.WAIT; }"),
             new PlantedBug(
                     "A chained update skips its conflict check",
                     "propose/RecentWrites.java",

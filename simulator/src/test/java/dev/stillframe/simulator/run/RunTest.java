@@ -46,20 +46,14 @@ class RunTest {
                         "calls_moved",
                         "conflicts",
                         "holds_by_clock",
-                        "reads_pooled",
                         "reads_relayed",
                         "reads_shed",
                         "rebuilds",
-                        "results_outdated",
-                        "rows_copied",
                         "rows_reused",
-                        "samples_paced",
                         "samples_saturated",
-                        "samples_with_several_runners",
                         "state_transfers"))
                 .allSatisfy(
                         name -> assertThat(coverage.counts().get(name)).as(name).isPositive());
-        assertThat(coverage.counts().get("sub_reads_reused")).isGreaterThan(5_000);
     }
 
     @Test

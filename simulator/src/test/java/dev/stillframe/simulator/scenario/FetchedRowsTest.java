@@ -6,7 +6,6 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.call.Consistency;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -60,29 +59,12 @@ class FetchedRowsTest {
     private final Stage stage = new Stage(JAR, 5, Limits.DEFAULTS.with(Limit.ALLOCATION_BYTES, 1 << 20));
 
     @Test
-    void aForeseenRowSavesARoundTrip() {
-        stage.update(0, "stock.add", 2).result();
-        stage.cluster
-                .network()
-                .add(LinkFault.lag(stage.cluster.nodes(node -> node < READER), Set.of(READER), TRIP_MICROS));
-
-        Stage.Reply lesson = stage.read(READER, "items.show", 1);
-        Stage.Reply foreseen = stage.read(READER, "items.show", 2);
-
-        assertThat(lesson.tookMicros()).isGreaterThan(2 * TRIP_MICROS);
-        assertThat(foreseen.outcome()).isEqualTo("1");
-        assertThat(stage.count(Counter.ROWS_FORESEEN)).isEqualTo(1);
-        assertThat(foreseen.tookMicros()).isLessThan(2 * TRIP_MICROS);
-    }
-
-    @Test
     void aWrongGuessAddsNoHeight() {
         stage.update(0, "items.hide", 2).result();
         stage.read(READER, "items.show", 1).result();
 
         Stage.Reply hidden = stage.read(READER, "items.show", 2);
 
-        assertThat(stage.count(Counter.ROWS_FORESEEN)).isEqualTo(1);
         assertThat(hidden.outcome()).isEqualTo("-1");
         assertThat(hidden.body().get("heights")).hasSize(1);
     }
@@ -95,7 +77,6 @@ class FetchedRowsTest {
 
         Stage.Reply hidden = stage.read(READER, "items.show", 2);
 
-        assertThat(stage.count(Counter.ROWS_FORESEEN)).isEqualTo(1);
         assertThat(hidden.outcome()).isEqualTo("-1");
         assertThat(hidden.tookMicros()).isLessThan(TRIP_MICROS);
     }
@@ -116,7 +97,6 @@ class FetchedRowsTest {
             assertThat(shown.result().asInt()).isEqualTo(++levels[id]);
             assertThat(shown.body().get("heights")).hasSize(2);
         }
-        assertThat(stage.count(Counter.ROWS_FORESEEN)).isGreaterThan(100);
     }
 
     @Test

@@ -63,14 +63,11 @@ class LinkMessageFuzzTest {
 
     @Test
     void aDamagedMessageIsTakenOrFoundMalformed() {
-        Set<Tag> fuzzed = EnumSet.of(Tag.AVOID); // It has no body, and travels only inside a hop.
+        Set<Tag> fuzzed = EnumSet.noneOf(Tag.class);
         int malformed = 0;
         for (int seed = 0; seed < STOPS; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
-            Limits limits = Limits.DEFAULTS
-                    .with(Limit.CHECKPOINT_BYTES, 2_000)
-                    .with(Limit.MESH_GROUPS, 2)
-                    .with(Limit.POOLED_READ_GROUPS, 1);
+            Limits limits = Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 2_000).with(Limit.MESH_GROUPS, 2);
             // Four groups are laid out in a grid, which has messages of its own.
             Stage stage = new Stage(
                     JAR, new Topology(seed % 2 == 0 ? 2 : 4, 3).withReaders(List.of(4, 5)), limits, 16 << 20, seed);
@@ -100,7 +97,7 @@ class LinkMessageFuzzTest {
             return true;
         } catch (IllegalStateException e) {
             // Peers are trusted, so a replica stops if one of them contradicts another.
-            assertThat(e).hasMessageContaining("has heights");
+            assertThat(e).hasMessageContaining("heights");
             return false;
         }
     }

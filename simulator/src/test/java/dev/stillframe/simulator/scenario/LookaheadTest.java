@@ -74,7 +74,6 @@ class LookaheadTest {
                             ids.stream().map(id -> levels[id]).toList());
         }
         assertThat(Arrays.stream(levels).max().orElseThrow()).isGreaterThan(1);
-        assertThat(stage.count(Counter.ROWS_READIED)).isGreaterThan(3_000);
     }
 
     @Test
@@ -84,7 +83,6 @@ class LookaheadTest {
 
         Stage.Reply page = stage.read(0, "items.page", List.of(-1, -2, -3));
 
-        assertThat(stage.count(Counter.ROWS_READIED)).isEqualTo(3);
         assertThat(stage.count(Counter.ROWS_FETCHED)).isEqualTo(fetched);
         assertThat(page.outcome()).isEqualTo("[-1,-1,-1]");
         assertThat(page.body().get("heights")).hasSize(1);

@@ -173,20 +173,14 @@ final class Stage {
                 () -> read(node, call, argument).outcome().equals(outcome));
     }
 
-    /** Repeats a read for 1.5 s, always with this outcome, and returns how many of its sub-reads were reused. */
+    /** Repeats a read for 1.5 s, always with this outcome, and returns how many rows were found in a store meanwhile. */
     long repeat(int node, String call, Object argument, String outcome) {
-        return repeat(() -> assertThat(read(node, call, argument).outcome()).isEqualTo(outcome));
-    }
-
-    /** Reads come in pairs, since the first at a new frame brings the other groups' changes. */
-    long repeat(Runnable read) {
-        long before = count(Counter.SUB_READS_REUSED);
-        for (int i = 0; i < 30; i++) {
-            runFor(50);
-            read.run();
-            read.run();
+        long before = count(Counter.ROWS_REUSED);
+        for (int i = 0; i < 60; i++) {
+            runFor(25);
+            assertThat(read(node, call, argument).outcome()).isEqualTo(outcome);
         }
-        return count(Counter.SUB_READS_REUSED) - before;
+        return count(Counter.ROWS_REUSED) - before;
     }
 
     /** The deploying node is cut off from one group between the two rounds, and then dies. */
