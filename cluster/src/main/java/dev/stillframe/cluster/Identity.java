@@ -15,13 +15,15 @@ import java.util.HexFormat;
  * beside it.
  *
  * @param cluster a fingerprint of the cluster's secret
+ * @param inferred whether the data is older than this file, which then took the cluster file's word
  */
-public record Identity(String cluster, String node, int foundingGroups, long epoch, int groups, int replicas) {
+public record Identity(
+        String cluster, String node, int foundingGroups, long epoch, int groups, int replicas, boolean inferred) {
     private static final String NAME = "identity.toml";
     private static final int FORMAT = 1;
     private static final int FINGERPRINT_BYTES = 8;
 
-    private static Identity of(NodeFolder folder) {
+    private static Identity of(NodeFolder folder, boolean inferred) {
         Topology topology = folder.config().topology();
         byte[] hash = Sha256.of(new Encoder()
                 .bytes("stillframe cluster".getBytes(US_ASCII))
@@ -33,7 +35,8 @@ public record Identity(String cluster, String node, int foundingGroups, long epo
                 topology.foundingGroups(),
                 topology.epoch(),
                 topology.groupNumbers().size(),
-                topology.replicas());
+                topology.replicas(),
+                inferred);
     }
 
     /** Throws if the node's data is another's. Returns false if it does not say whose it is. */
@@ -43,7 +46,7 @@ public record Identity(String cluster, String node, int foundingGroups, long epo
             return false;
         }
         try {
-            read(ClusterFile.fields(Files.readString(file))).requireFits(of(folder));
+            read(ClusterFile.fields(Files.readString(file))).requireFits(of(folder, false));
             return true;
         } catch (ClusterException e) {
             throw ClusterException.of(file.toString(), e);
@@ -51,8 +54,8 @@ public record Identity(String cluster, String node, int foundingGroups, long epo
     }
 
     /** Marks the node's data as its own. */
-    public static void write(NodeFolder folder) throws IOException {
-        Identity own = of(folder);
+    public static void write(NodeFolder folder, boolean inferred) throws IOException {
+        Identity own = of(folder, inferred);
         PrivateFile.write(folder.data().resolve(NAME), """
                 # Whose data this is.
                 format = %s
@@ -61,9 +64,10 @@ public record Identity(String cluster, String node, int foundingGroups, long epo
                 founding_groups = %s
                 epoch = %s
                 groups = %s
-                replicas = %s\
+                replicas = %s
+                inferred = %s\
                 """.formatted(
-                        FORMAT, own.cluster, own.node, own.foundingGroups, own.epoch, own.groups, own.replicas));
+                FORMAT, own.cluster, own.node, own.foundingGroups, own.epoch, own.groups, own.replicas, inferred));
         DataFolder.sync(folder.data());
     }
 
@@ -75,7 +79,8 @@ public record Identity(String cluster, String node, int foundingGroups, long epo
                 (int) fields.number("founding_groups", 1, Topology.MOST_GROUPS),
                 fields.number("epoch", 0, Long.MAX_VALUE),
                 (int) fields.number("groups", 1, Topology.MOST_GROUPS),
-                (int) fields.number("replicas", 1, Topology.MOST_REPLICAS));
+                (int) fields.number("replicas", 1, Topology.MOST_REPLICAS),
+                fields.flag("inferred"));
         fields.done();
         return identity;
     }
@@ -93,7 +98,10 @@ public record Identity(String cluster, String node, int foundingGroups, long epo
                 || (epoch == told.epoch && (groups != told.groups || replicas != told.replicas))) {
             throw new ClusterException("this data was written for " + shape() + ", and cluster.toml says "
                     + told.shape() + ". Put the file back as it was, and use `stillframe group add` or"
-                    + " `stillframe replicas`");
+                    + " `stillframe replicas`"
+                    + (inferred
+                            ? ". If the file was wrong when this node was upgraded, and is right now, delete " + NAME
+                            : ""));
         }
     }
 

@@ -155,7 +155,11 @@ public final class LocalCluster implements AutoCloseable {
         start(node, options);
     }
 
-    public synchronized void start(int node, Options own) {
+    public void start(int node, Options own) {
+        start(node, own, Installation.current());
+    }
+
+    public synchronized void start(int node, Options own, Installation release) {
         if (closed) {
             throw new ClusterException("the cluster has been stopped");
         }
@@ -164,7 +168,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         var arguments = new ArrayList<>(List.of("node", folder.node(node).path().toString()));
         arguments.addAll(own.arguments());
-        ProcessBuilder builder = Installation.current().command(arguments);
+        ProcessBuilder builder = release.command(arguments);
         builder.environment()
                 .merge(Installation.JAVA_OPTIONS, jvmFlags(node, own), (users, ours) -> ours + " " + users);
         try {

@@ -50,7 +50,7 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
             if (config.topology().isVoter(member.node())) {
                 Replica.format(data);
             }
-            Identity.write(this);
+            Identity.write(this, false);
         } catch (IOException e) {
             throw ClusterException.of("cannot write " + data(), e);
         }

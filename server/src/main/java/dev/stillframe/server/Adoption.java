@@ -20,8 +20,9 @@ final class Adoption {
 
     /** Call it before the replica's first turn. {@code runEvents} lets its workers report. */
     static void adopt(NodeFolder folder, Replica replica, Runnable runEvents) throws IOException {
-        if (folder.config().topology().isVoter(folder.member().node())
-                && !replica.footing().empty()) {
+        boolean hasData = folder.config().topology().isVoter(folder.member().node())
+                && !replica.footing().empty();
+        if (hasData) {
             requireEveryNeighbourListed(folder);
             while (!replica.replay()) {
                 runEvents.run();
@@ -31,7 +32,7 @@ final class Adoption {
                 throw refusal("it holds rows of " + strays.getFirst() + ", which the file places in another group");
             }
         }
-        Identity.write(folder);
+        Identity.write(folder, hasData);
     }
 
     /** A group that was struck from the file leaves no trace in the others, but its folders may still be here. */
