@@ -243,6 +243,7 @@ final class NodeLoop {
     private void inject(Faults faults) {
         inbox.inject(faults);
         disk.inject(faults.disk());
+host.missetWallClock(faults.wallClockMs());
         LOG.warn("injected {}", faults);
     }
 

@@ -27,6 +27,7 @@ final class RealHost implements Host {
     private final Worker proofWorker;
     private final Worker fillWorker;
     private final ServiceRunner serviceWorker;
+private volatile long wallErrorMicros;
 
     RealHost(Links links, FaultyInbox faults, Disk disk, Executor loop, Stalls stalls) {
         this.links = links;
@@ -61,8 +62,10 @@ final class RealHost implements Host {
 
     @Override
     public long wallMicros() {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-    }
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) + wallErrorMicros; }
+
+/** Injects a fault. */
+void missetWallClock(long errorMs) { wallErrorMicros = errorMs * 1000; }
 
     @Override
     public long cpuMicros() {

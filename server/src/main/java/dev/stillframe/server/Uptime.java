@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 /**
  * A monotonic clock that also counts the time for which its machine was suspended. {@link System#nanoTime} does not, so
  * a replica would wake believing that it had just heard from its leader, and serve old state. A jump of the wall clock
- * is only the cue to ask the kernel, so a wrong wall clock moves nothing. For one thread.
+ * is only the cue to ask the kernel, so a wrong wall clock moves nothing. Any thread may read it.
  */
 final class Uptime {
     /** Well above the kernel's resolution of 10 ms, and well below any limit on staleness that allows for a pause. */
@@ -18,8 +18,8 @@ final class Uptime {
     private final LongSupplier wallMicros;
     private final LongSupplier sinceBootMicros;
     private final long bootLeadMicros;
-    private long wallLeadMicros;
-    private long sleptMicros;
+    private volatile long wallLeadMicros;
+private volatile long sleptMicros;
 
     /** {@code sinceBootMicros} gives 0 where the kernel does not say. */
     Uptime(LongSupplier awakeMicros, LongSupplier wallMicros, LongSupplier sinceBootMicros) {
@@ -47,14 +47,19 @@ final class Uptime {
         long awake = awakeMicros.getAsLong();
         long wallLead = wallMicros.getAsLong() - awake;
         if (Math.abs(wallLead - wallLeadMicros) >= LEAST_SLEEP_MICROS) {
-            wallLeadMicros = wallLead;
-            long slept = sinceBootMicros.getAsLong() - awakeMicros.getAsLong() - bootLeadMicros;
-            sleptMicros = slept - sleptMicros >= LEAST_SLEEP_MICROS ? slept : sleptMicros;
-        }
-        return awake + sleptMicros;
-    }
+            countSleep(wallLead);
+}
+return awake + sleptMicros;
+}
 
-    /** Linux's CLOCK_BOOTTIME. */
+/** The cue is cleared last, so that no other thread passes it by and reads the old time. */
+private synchronized void countSleep(long wallLead) {
+long slept = sinceBootMicros.getAsLong() - awakeMicros.getAsLong() - bootLeadMicros;
+if (slept - sleptMicros >= LEAST_SLEEP_MICROS) { sleptMicros = slept; }
+wallLeadMicros = wallLead;
+}
+
+/** Linux's CLOCK_BOOTTIME. */
     private static long sinceBoot() {
         try {
             return (long) (Double.parseDouble(
