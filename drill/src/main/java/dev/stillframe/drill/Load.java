@@ -164,11 +164,9 @@ final class Load {
     }
 
     private boolean send(Call call) {
-        if (recorder.send(call).reply() instanceof Reply.Answered answer) {
-            newestToken = answer.token();
-            return true;
-        }
-        return false;
+        Reply.Position position = recorder.send(call).reply().position();
+if (position != null) { newestToken = position.token(); }
+return position != null;
     }
 
     private Call patientCall(Member member, String cell, Argument argument, String consistency) {

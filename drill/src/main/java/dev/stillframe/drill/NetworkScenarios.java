@@ -23,7 +23,7 @@ final class NetworkScenarios {
         act.endure(Act.SPELL, minority);
     }
 
-    /** The group keeps its majority, and the order between it and the others rests on the clocks. */
+    /** The group keeps its majority, and acknowledges updates without the others' seals. */
     static void splitGroups(Act act) {
         act.stage().cut(act.members(), act.stage().config.members());
         act.endure(Act.SPELL, act.members());

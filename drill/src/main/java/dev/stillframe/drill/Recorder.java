@@ -87,7 +87,7 @@ final class Recorder implements AutoCloseable {
         }
         JsonNode error = Json.parse(response.body()).path("error");
         return new Reply.Failed(
-                error.path("code").asText(), error.path("message").asText());
+                error.path("code").asText(), error.path("message").asText(), Reply.Position.parse(response.body()));
     }
 
     @Override

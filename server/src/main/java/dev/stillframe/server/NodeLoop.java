@@ -55,6 +55,7 @@ final class NodeLoop {
     private final Transport transport = new Transport();
     private final PolledLoop loop = transport.loop();
     private final FaultyDisk disk;
+private final RealHost host;
     private final RosterFile rosterFile;
     private final Settings settings;
     private final FaultyInbox inbox;
@@ -92,7 +93,7 @@ final class NodeLoop {
                 threads("resolver", 4),
                 inbox);
         // Recover before listening: a peer or client that is refused goes elsewhere at once.
-        var host = new RealHost(links, inbox, disk, loop, stalls);
+        host = new RealHost(links, inbox, disk, loop, stalls);
         replica = Replica.start(settings, host);
         if (!identified) {
             Adoption.adopt(folder, replica, () -> loop.run(ADOPTION_WAIT_NANOS));

@@ -1,5 +1,6 @@
 package dev.stillframe.history.check;
 
+import dev.stillframe.history.probe.Step;
 import dev.stillframe.history.Call;
 import dev.stillframe.history.Circumstance.Calm;
 import dev.stillframe.history.Circumstance.Freeze;
@@ -88,7 +89,7 @@ final class FailureRules {
                 && calm.nodes().contains(call.node())
                 && call.deadlineMicros() >= FAIR_DEADLINE_MICROS
                 && Stream.concat(Stream.of(call.cell()), call.argument().reach())
-                        .allMatch(cell -> calm.groups().contains(setup.groupOf(cell)));
+                        .filter(cell -> !cell.equals(Step.NOWHERE)).allMatch(cell -> calm.groups().contains(setup.groupOf(cell)));
     }
 
     private boolean mayHaveBeenShed(Operation refused) {

@@ -1,5 +1,8 @@
 package dev.stillframe.history.check;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import dev.stillframe.history.Call;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.history.Operation;
 import dev.stillframe.history.Reply;
@@ -13,13 +16,23 @@ import java.util.List;
 record ReadRules(Setup setup, Logs logs, Cells cells, Tokens tokens, Verdict verdict) {
     void check(List<Operation> operations) {
         for (Operation read : operations) {
+if (read.reply() instanceof Reply.Failed failed && failed.code().equals(Reply.Failed.REJECTED)) { checkRejection(read, failed.position()); }
             if (read.call().argument() instanceof Argument.Walk walk && read.reply() instanceof Reply.Answered answer) {
                 check(read, Step.of(read.call().cell(), walk), answer);
             }
         }
     }
 
-    private void check(Operation read, Step first, Reply.Answered answer) {
+    /** A service's refusal is an answer too. A retried update gets its first one again, whatever its token. */
+private void checkRejection(Operation rejected, Reply.@Nullable Position position) {
+Call call = rejected.call();
+if (position == null || !logs.bearOut(position.frame(), Stream.of(setup.groupOf(call.cell())))) {
+verdict.broke(Rule.HEIGHTS_MATCH_FRAME, rejected.toString());
+} else if (call.idempotencyKey() == null && position.frame().stamp() < tokens.frameOf(call)) {
+verdict.broke(Rule.TOKEN_IS_HONOURED, rejected + " had a token of " + tokens.frameOf(call));
+} }
+
+private void check(Operation read, Step first, Reply.Answered answer) {
         long frame = answer.frame().stamp();
         if (!logs.bearOut(answer.frame(), first.cells().map(setup::groupOf))) {
             verdict.broke(Rule.HEIGHTS_MATCH_FRAME, read.toString());

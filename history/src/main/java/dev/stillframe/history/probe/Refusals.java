@@ -1,5 +1,6 @@
 package dev.stillframe.history.probe;
 
+import dev.stillframe.history.Reply;
 import dev.stillframe.history.Setup;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,13 +20,15 @@ public final class Refusals {
                 }
                 yield codes;
             }
-            default -> Set.of();
+            case Argument.Relay relay when relay.to().contains(Step.NOWHERE) -> Set.of(Reply.Failed.REJECTED);
+default -> Set.of();
         };
     }
 
     private static Set<String> ofChain(Step first, int callsAbove, Setup setup) {
         Set<String> codes = new TreeSet<>();
-        if (first.hasCycle()) {
+        if (first.cells().anyMatch(Step.NOWHERE::equals)) { codes.add(Reply.Failed.REJECTED); }
+if (first.hasCycle()) {
             codes.add("cycle");
         }
         if (callsAbove + first.depth() > setup.callDepth()) {

@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
 /** One call of a walk, with the calls that it makes. */
 public record Step(
         String service, List<String> keys, @Nullable Range range, List<Step> calls) {
-    public static Step of(String cell, Argument.Walk walk) {
+    /** A name that no cell has, so that the cell that is to call it, or to relay to it, rejects the call. */
+public static final String NOWHERE = "nowhere";
+
+public static Step of(String cell, Argument.Walk walk) {
         return new Step(cell, walk.keys(), walk.range(), walk.calls());
     }
 

@@ -112,7 +112,9 @@ final class Story {
                     .formatted(result, heights, frame, frame)));
         }
 
-        void fail(String code) {
+        void reject(long frame, String heights) { answer(frame, heights, "null"); reply = new Reply.Failed("rejected", "", reply.position()); }
+
+void fail(String code) {
             reply = new Reply.Failed(code, "");
         }
     }

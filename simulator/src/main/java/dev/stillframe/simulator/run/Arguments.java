@@ -24,7 +24,9 @@ final class Arguments {
                     IntStream.range(0, 150).mapToObj(n -> "b" + n), PLAIN_KEYS.stream())
             .toList();
 
-    private final Dice dice;
+    private static final double REJECTED_CHANCE = 0.02;
+
+private final Dice dice;
     private final int callDepth;
     private final double bulkyChance;
     private final double hotChance;
@@ -46,7 +48,8 @@ final class Arguments {
 
     /** An update of {@code cell} that reaches no further than {@code cells}, unless it is meant to be refused. */
     Argument update(String cell, List<String> cells) {
-        List<String> others = without(cells, cell);
+        if (dice.chance(REJECTED_CHANCE)) { return new Argument.Relay(key(), value(), List.of(Step.NOWHERE)); }
+List<String> others = without(cells, cell);
         return switch (dice.between(0, 11)) {
             case 0, 1, 2 ->
                 dice.chance(bulkyChance)
@@ -70,6 +73,7 @@ final class Arguments {
     }
 
     Argument read(String cell, List<String> cells) {
+if (dice.chance(REJECTED_CHANCE)) { return line(cell, List.of(Step.NOWHERE)).walk(); }
         return dice.chance(0.003)
                 ? new Argument.Spin()
                 : walk(cell, without(cells, cell), ALL_KEYS).walk();

@@ -40,6 +40,8 @@ class RunTest {
                         "calls_answered",
                         "calls_outcome_unknown",
                         "calls_cycle",
+"calls_rejected",
+"clock_jumps",
                         "calls_too_deep",
                         "calls_over_budget",
                         "calls_bad_token",
