@@ -14,10 +14,11 @@ import java.util.Map;
  * @param drop the peers whose batches are lost, both ways
  * @param wallClockMs how far its wall clock is ahead, or behind if this is negative
  */
-public record Faults(Map<String, Integer> delayMs, List<String> drop, DiskFaults disk, long wallClockMs) { public static final Faults NONE = new Faults(Map.of(), List.of(), DiskFaults.NONE, 0);
+public record Faults(Map<String, Integer> delayMs, List<String> drop, DiskFaults disk, long wallClockMs) {
+    public static final Faults NONE = new Faults(Map.of(), List.of(), DiskFaults.NONE, 0);
 
     private static final int MAX_DELAY_MS = 600_000;
-private static final long MAX_CLOCK_ERROR_MS = 86_400_000;
+    private static final long MAX_CLOCK_ERROR_MS = 86_400_000;
 
     /**
      * What is wrong with the disk.
@@ -37,9 +38,12 @@ private static final long MAX_CLOCK_ERROR_MS = 86_400_000;
     }
 
     public static Faults of(DiskFaults disk) {
-        return new Faults(Map.of(), List.of(), disk, 0); }
+        return new Faults(Map.of(), List.of(), disk, 0);
+    }
 
-public static Faults ofWallClock(long errorMs) { return new Faults(Map.of(), List.of(), DiskFaults.NONE, errorMs); }
+    public static Faults ofWallClock(long errorMs) {
+        return new Faults(Map.of(), List.of(), DiskFaults.NONE, errorMs);
+    }
 
     public static Faults parse(byte[] json) throws IOException {
         try (JsonParser parser = new JsonFactory().createParser(json)) {
@@ -50,7 +54,12 @@ public static Faults ofWallClock(long errorMs) { return new Faults(Map.of(), Lis
             Fields disk = body.table("disk");
             int slowSyncMs = disk.has("slow_sync_ms") ? (int) disk.number("slow_sync_ms", 0, MAX_DELAY_MS) : 0;
             var faults = new Faults(
-                    delayMs, body.texts("drop"), new DiskFaults(slowSyncMs, disk.flag("full"), disk.flag("fail_sync")), body.has("wall_clock_ms") ? body.number("wall_clock_ms", -MAX_CLOCK_ERROR_MS, MAX_CLOCK_ERROR_MS) : 0);
+                    delayMs,
+                    body.texts("drop"),
+                    new DiskFaults(slowSyncMs, disk.flag("full"), disk.flag("fail_sync")),
+                    body.has("wall_clock_ms")
+                            ? body.number("wall_clock_ms", -MAX_CLOCK_ERROR_MS, MAX_CLOCK_ERROR_MS)
+                            : 0);
             disk.done();
             body.done();
             return faults;

@@ -165,8 +165,10 @@ final class Load {
 
     private boolean send(Call call) {
         Reply.Position position = recorder.send(call).reply().position();
-if (position != null) { newestToken = position.token(); }
-return position != null;
+        if (position != null) {
+            newestToken = position.token();
+        }
+        return position != null;
     }
 
     private Call patientCall(Member member, String cell, Argument argument, String consistency) {

@@ -48,7 +48,7 @@ public sealed interface Reply {
      */
     record Failed(String code, String message, @Nullable Position position) implements Reply {
         public static final String UNKNOWN = "outcome_unknown";
-public static final String REJECTED = "rejected";
+        public static final String REJECTED = "rejected";
 
         public Failed(String code, String message) {
             this(code, message, null);

@@ -55,7 +55,7 @@ final class NodeLoop {
     private final Transport transport = new Transport();
     private final PolledLoop loop = transport.loop();
     private final FaultyDisk disk;
-private final RealHost host;
+    private final RealHost host;
     private final RosterFile rosterFile;
     private final Settings settings;
     private final FaultyInbox inbox;
@@ -244,7 +244,7 @@ private final RealHost host;
     private void inject(Faults faults) {
         inbox.inject(faults);
         disk.inject(faults.disk());
-host.missetWallClock(faults.wallClockMs());
+        host.missetWallClock(faults.wallClockMs());
         LOG.warn("injected {}", faults);
     }
 

@@ -27,7 +27,7 @@ final class RealHost implements Host {
     private final Worker proofWorker;
     private final Worker fillWorker;
     private final ServiceRunner serviceWorker;
-private volatile long wallErrorMicros;
+    private volatile long wallErrorMicros;
 
     RealHost(Links links, FaultyInbox faults, Disk disk, Executor loop, Stalls stalls) {
         this.links = links;
@@ -62,10 +62,13 @@ private volatile long wallErrorMicros;
 
     @Override
     public long wallMicros() {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) + wallErrorMicros; }
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) + wallErrorMicros;
+    }
 
-/** Injects a fault. */
-void missetWallClock(long errorMs) { wallErrorMicros = errorMs * 1000; }
+    /** Injects a fault. */
+    void missetWallClock(long errorMs) {
+        wallErrorMicros = errorMs * 1000;
+    }
 
     @Override
     public long cpuMicros() {

@@ -19,7 +19,7 @@ final class Uptime {
     private final LongSupplier sinceBootMicros;
     private final long bootLeadMicros;
     private volatile long wallLeadMicros;
-private volatile long sleptMicros;
+    private volatile long sleptMicros;
 
     /** {@code sinceBootMicros} gives 0 where the kernel does not say. */
     Uptime(LongSupplier awakeMicros, LongSupplier wallMicros, LongSupplier sinceBootMicros) {
@@ -48,18 +48,20 @@ private volatile long sleptMicros;
         long wallLead = wallMicros.getAsLong() - awake;
         if (Math.abs(wallLead - wallLeadMicros) >= LEAST_SLEEP_MICROS) {
             countSleep(wallLead);
-}
-return awake + sleptMicros;
-}
+        }
+        return awake + sleptMicros;
+    }
 
-/** The cue is cleared last, so that no other thread passes it by and reads the old time. */
-private synchronized void countSleep(long wallLead) {
-long slept = sinceBootMicros.getAsLong() - awakeMicros.getAsLong() - bootLeadMicros;
-if (slept - sleptMicros >= LEAST_SLEEP_MICROS) { sleptMicros = slept; }
-wallLeadMicros = wallLead;
-}
+    /** The cue is cleared last, so that no other thread passes it by and reads the old time. */
+    private synchronized void countSleep(long wallLead) {
+        long slept = sinceBootMicros.getAsLong() - awakeMicros.getAsLong() - bootLeadMicros;
+        if (slept - sleptMicros >= LEAST_SLEEP_MICROS) {
+            sleptMicros = slept;
+        }
+        wallLeadMicros = wallLead;
+    }
 
-/** Linux's CLOCK_BOOTTIME. */
+    /** Linux's CLOCK_BOOTTIME. */
     private static long sinceBoot() {
         try {
             return (long) (Double.parseDouble(

@@ -31,6 +31,7 @@ class BackupTest {
     private static Path backup;
     private static TestCluster.Result keyed;
     private static String summary;
+    private static String refusal;
     private static int acknowledged;
 
     @BeforeAll
@@ -40,12 +41,24 @@ class BackupTest {
             keyed = cluster.succeed(0, APPEND, ONCE, "Idempotency-Key", "k");
             cluster.succeed(0, "update/cell-0/put", "{\"key\": \"big\", \"value\": \"" + "b".repeat(1_500_000) + "\"}");
             delegate(cluster, 5);
-            // With the groups cut apart, what is sent from here on is still in flight at the backup's frame.
             for (int node = 0; node < 3; node++) {
                 cluster.admin().inject(node, Faults.dropping(List.of("g1-r0", "g1-r1", "g1-r2")));
             }
+            // What is sent from here on is still in flight at the backup's frame.
             delegate(cluster, 5);
             cluster.nodes.awaitReady(TestCluster.PATIENCE);
+            refusal = Cli.run(
+                            "backup",
+                            dir.resolve("unordered"),
+                            "--cluster",
+                            cluster.folder().path())
+                    .complaint();
+            // Seals then pass by way of followers, and messages do not.
+            int leader = cluster.admin().leader(0).orElseThrow().node();
+            String other = cluster.admin().leader(1).orElseThrow().id();
+            for (int node = 0; node < 3; node++) {
+                cluster.admin().inject(node, node == leader ? Faults.dropping(List.of(other)) : Faults.NONE);
+            }
             summary = Cli.run("backup", backup, "--cluster", cluster.folder().path())
                     .output();
             cluster.succeed(0, "update/cell-0/put", "{\"key\": \"late\", \"value\": \"1\"}");
@@ -57,6 +70,11 @@ class BackupTest {
             cluster.succeed(
                     0, "update/cell-0/delegate", DELEGATE.formatted("count"), "Idempotency-Key", "d" + acknowledged++);
         }
+    }
+
+    @Test
+    void noneIsTakenWhileGroupsCannotHearEachOther() {
+        assertThat(refusal).contains("the order of their updates is unknown");
     }
 
     @Test

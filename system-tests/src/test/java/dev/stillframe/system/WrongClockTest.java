@@ -32,7 +32,8 @@ class WrongClockTest {
 
             assertThat(frameOf(second)).isLessThan(frameOf(first));
             assertThat(cluster.get(0, "cell-0", "a", FRESH)).isEqualTo("second");
-            assertThat(cluster.get(3, "cell-1", "a", "Stillframe-Token", second.token())).isEqualTo("first");
+            assertThat(cluster.get(3, "cell-1", "a", "Stillframe-Token", second.token()))
+                    .isEqualTo("first");
             assertThat(cluster.call(0, "cell-0", BOTH.walk()).code()).isIn("unavailable", "deadline");
 
             // Only this node hears both groups, and it must choose a frame while their stamps are an hour apart.
@@ -55,7 +56,9 @@ class WrongClockTest {
     }
 
     private static void assertInOrder(Result read) {
-        assertThat(List.of(valueIn(read.body().at("/result/calls/0")), valueIn(read.body().get("result"))))
+        assertThat(List.of(
+                        valueIn(read.body().at("/result/calls/0")),
+                        valueIn(read.body().get("result"))))
                 .containsExactly("first", "second");
     }
 

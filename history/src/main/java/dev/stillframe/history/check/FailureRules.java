@@ -1,6 +1,5 @@
 package dev.stillframe.history.check;
 
-import dev.stillframe.history.probe.Step;
 import dev.stillframe.history.Call;
 import dev.stillframe.history.Circumstance.Calm;
 import dev.stillframe.history.Circumstance.Freeze;
@@ -12,6 +11,7 @@ import dev.stillframe.history.Setup;
 import dev.stillframe.history.Span;
 import dev.stillframe.history.probe.Argument;
 import dev.stillframe.history.probe.Refusals;
+import dev.stillframe.history.probe.Step;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -89,7 +89,8 @@ final class FailureRules {
                 && calm.nodes().contains(call.node())
                 && call.deadlineMicros() >= FAIR_DEADLINE_MICROS
                 && Stream.concat(Stream.of(call.cell()), call.argument().reach())
-                        .filter(cell -> !cell.equals(Step.NOWHERE)).allMatch(cell -> calm.groups().contains(setup.groupOf(cell)));
+                        .filter(cell -> !cell.equals(Step.NOWHERE))
+                        .allMatch(cell -> calm.groups().contains(setup.groupOf(cell)));
     }
 
     private boolean mayHaveBeenShed(Operation refused) {

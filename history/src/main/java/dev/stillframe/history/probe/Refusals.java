@@ -21,14 +21,16 @@ public final class Refusals {
                 yield codes;
             }
             case Argument.Relay relay when relay.to().contains(Step.NOWHERE) -> Set.of(Reply.Failed.REJECTED);
-default -> Set.of();
+            default -> Set.of();
         };
     }
 
     private static Set<String> ofChain(Step first, int callsAbove, Setup setup) {
         Set<String> codes = new TreeSet<>();
-        if (first.cells().anyMatch(Step.NOWHERE::equals)) { codes.add(Reply.Failed.REJECTED); }
-if (first.hasCycle()) {
+        if (first.cells().anyMatch(Step.NOWHERE::equals)) {
+            codes.add(Reply.Failed.REJECTED);
+        }
+        if (first.hasCycle()) {
             codes.add("cycle");
         }
         if (callsAbove + first.depth() > setup.callDepth()) {

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 public record Step(
         String service, List<String> keys, @Nullable Range range, List<Step> calls) {
     /** A name that no cell has, so that the cell that is to call it, or to relay to it, rejects the call. */
-public static final String NOWHERE = "nowhere";
+    public static final String NOWHERE = "nowhere";
 
-public static Step of(String cell, Argument.Walk walk) {
+    public static Step of(String cell, Argument.Walk walk) {
         return new Step(cell, walk.keys(), walk.range(), walk.calls());
     }
 

@@ -148,17 +148,20 @@ class CheckerTest {
         holds();
     }
 
-    @Test void aRejectionHasNoTokenOrIsOlderThanTheCallers() {
-var read = story.call("cell-0", step("cell-0", step(Step.NOWHERE)).walk(), 200, 210).token("t50");
-read.reject(50, "'g0':2");
-holds();
-read.reject(40, "'g0':1");
-assertThat(story.broken()).contains(Rule.TOKEN_IS_HONOURED);
-read.fail("rejected");
-breaks(Rule.HEIGHTS_MATCH_FRAME);
-}
+    @Test
+    void aRejectionHasNoTokenOrIsOlderThanTheCallers() {
+        var read = story.call("cell-0", step("cell-0", step(Step.NOWHERE)).walk(), 200, 210)
+                .token("t50");
+        read.reject(50, "'g0':2");
+        holds();
+        read.reject(40, "'g0':1");
+        assertThat(story.broken()).contains(Rule.TOKEN_IS_HONOURED);
+        read.fail("rejected");
+        breaks(Rule.HEIGHTS_MATCH_FRAME);
+    }
 
-@Test void aFreshReadMissesAnUpdate() {
+    @Test
+    void aFreshReadMissesAnUpdate() {
         story.call("cell-0", READ, 99, 210).fresh().answer(40, "'g0':1", UNSEEN);
         holds();
         story.call("cell-0", READ, 101, 210).fresh().answer(40, "'g0':1", UNSEEN);

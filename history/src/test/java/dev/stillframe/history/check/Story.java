@@ -112,9 +112,12 @@ final class Story {
                     .formatted(result, heights, frame, frame)));
         }
 
-        void reject(long frame, String heights) { answer(frame, heights, "null"); reply = new Reply.Failed("rejected", "", reply.position()); }
+        void reject(long frame, String heights) {
+            answer(frame, heights, "null");
+            reply = new Reply.Failed("rejected", "", reply.position());
+        }
 
-void fail(String code) {
+        void fail(String code) {
             reply = new Reply.Failed(code, "");
         }
     }

@@ -26,7 +26,7 @@ final class Arguments {
 
     private static final double REJECTED_CHANCE = 0.02;
 
-private final Dice dice;
+    private final Dice dice;
     private final int callDepth;
     private final double bulkyChance;
     private final double hotChance;
@@ -48,8 +48,10 @@ private final Dice dice;
 
     /** An update of {@code cell} that reaches no further than {@code cells}, unless it is meant to be refused. */
     Argument update(String cell, List<String> cells) {
-        if (dice.chance(REJECTED_CHANCE)) { return new Argument.Relay(key(), value(), List.of(Step.NOWHERE)); }
-List<String> others = without(cells, cell);
+        if (dice.chance(REJECTED_CHANCE)) {
+            return new Argument.Relay(key(), value(), List.of(Step.NOWHERE));
+        }
+        List<String> others = without(cells, cell);
         return switch (dice.between(0, 11)) {
             case 0, 1, 2 ->
                 dice.chance(bulkyChance)
@@ -73,7 +75,9 @@ List<String> others = without(cells, cell);
     }
 
     Argument read(String cell, List<String> cells) {
-if (dice.chance(REJECTED_CHANCE)) { return line(cell, List.of(Step.NOWHERE)).walk(); }
+        if (dice.chance(REJECTED_CHANCE)) {
+            return line(cell, List.of(Step.NOWHERE)).walk();
+        }
         return dice.chance(0.003)
                 ? new Argument.Spin()
                 : walk(cell, without(cells, cell), ALL_KEYS).walk();
