@@ -5,6 +5,7 @@ import dev.stillframe.core.cluster.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -59,6 +60,8 @@ public final class Main {
     }
 
     public static void main(String[] arguments) {
+        // Whatever text the JDK makes for service code, it must not follow the machine.
+        Locale.setDefault(Locale.ROOT);
         // Many nodes may start at once, and none of them needs the other commands to be inspected.
         if (arguments.length > 0 && arguments[0].equals("node")) {
             var node = new CommandLine(new NodeCommand()).setCommandName("stillframe node");

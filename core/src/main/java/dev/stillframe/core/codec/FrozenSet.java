@@ -31,6 +31,9 @@ final class FrozenSet extends AbstractSet<@Nullable Object> {
 
     /** Where the member stands, or -1. */
     int positionOf(@Nullable Object member) {
+        if (!key.value.type.isInstance(member)) {
+            return -1;
+        }
         try {
             return positions.getOrDefault(key.identity(member), -1);
         } catch (BadValueException notAKey) {

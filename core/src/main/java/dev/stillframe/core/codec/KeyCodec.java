@@ -2,6 +2,7 @@ package dev.stillframe.core.codec;
 
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,11 @@ public abstract class KeyCodec {
         if (value.type != writer.value.type) {
             comparison.sameKind(value, writer.value, path);
         }
+    }
+
+    /** A string, because a hash map stays quick with those even if a caller picks keys that collide. */
+    final String bytesAsText(@Nullable Object key) {
+        return new String(toBytes(key), StandardCharsets.ISO_8859_1);
     }
 
     final Object checked(@Nullable Object key) {

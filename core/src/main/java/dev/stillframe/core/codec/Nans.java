@@ -7,22 +7,23 @@ import java.util.function.Supplier;
  * code was compiled yet.
  */
 public final class Nans {
-    private static final ScopedValue<Boolean> KEPT = ScopedValue.newInstance();
 
     private Nans() {}
 
     /** Version 1 of the log holds commands whose digests cover the raw bits, so its blocks are run inside this. */
     public static <T> T keepingRawBits(Supplier<T> work) {
-        return ScopedValue.where(KEPT, true).call(work::get);
+        return Version1.replay(work);
     }
 
     static long bitsOf(double number) {
-        return Double.isNaN(number) && KEPT.isBound()
+        return Double.isNaN(number) && Version1.isReplaying()
                 ? Double.doubleToRawLongBits(number)
                 : Double.doubleToLongBits(number);
     }
 
     static int bitsOf(float number) {
-        return Float.isNaN(number) && KEPT.isBound() ? Float.floatToRawIntBits(number) : Float.floatToIntBits(number);
+        return Float.isNaN(number) && Version1.isReplaying()
+                ? Float.floatToRawIntBits(number)
+                : Float.floatToIntBits(number);
     }
 }

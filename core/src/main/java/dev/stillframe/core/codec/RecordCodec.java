@@ -149,7 +149,7 @@ final class RecordCodec extends Codec {
                 field.codec().visit(held, inside, walk);
                 if (walk.mutable != null) {
                     throw new BadValueException(
-                                    "the constructor of " + title + " stores a " + walk.mutable.getName()
+                                    "the constructor of " + title + " stores a " + walk.mutableName()
                                             + ", which can be changed: keep the collection as given, or use an unmodifiable one")
                             .inField(field.name());
                 }

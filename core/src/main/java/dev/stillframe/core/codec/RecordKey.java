@@ -2,7 +2,6 @@ package dev.stillframe.core.codec;
 
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +58,9 @@ final class RecordKey extends KeyCodec {
         return components.length == 1 ? components[0].shardHash(access.get(checked(key), 0)) : super.shardHash(key);
     }
 
-    /** A string, because a hash map stays quick with those even if a caller picks keys that collide. */
     @Override
     Object identity(@Nullable Object key) {
-        return new String(toBytes(key), StandardCharsets.ISO_8859_1);
+        return bytesAsText(key);
     }
 
     @Override

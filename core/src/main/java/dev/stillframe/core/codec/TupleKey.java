@@ -2,6 +2,7 @@ package dev.stillframe.core.codec;
 
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Tuple}'s numbers, one after another. */
 final class TupleKey extends KeyCodec {
@@ -17,6 +18,11 @@ final class TupleKey extends KeyCodec {
         for (long number : tuple.split(key)) {
             NumberKey.writeOrdered(number, out);
         }
+    }
+
+    @Override
+    Object identity(@Nullable Object key) {
+        return bytesAsText(key);
     }
 
     @Override

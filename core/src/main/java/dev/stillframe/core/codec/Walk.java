@@ -1,6 +1,7 @@
 package dev.stillframe.core.codec;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one pass over a value, which bounds its depth and size however much of it is shared. */
@@ -56,6 +57,12 @@ final class Walk {
 
     long weight() {
         return weight;
+    }
+
+    /** The sandbox makes the JDK's collections as subclasses of its own, which their author never named. */
+    String mutableName() {
+        Class<?> type = Objects.requireNonNull(mutable);
+        return (type.getPackageName().endsWith(".sandbox.guest") ? type.getSuperclass() : type).getName();
     }
 
     /** Notes a collection that this package did not make for the type at hand. */

@@ -28,6 +28,18 @@ enum Charge {
     SEARCHES,
     /** Steps for looking for each element of one collection in another. */
     CROSSES,
+    /** Steps for looking for the second operand in a text, from its end, which the JDK does a character at a time. */
+    SEARCHES_BACK,
+    /** Steps for looking for each element of the first operand in the second. */
+    RETAINS,
+    /** Steps for the length of the first operand, if it is a range of a sorted set or map. */
+    COUNTS,
+    /** Steps and bytes for making a string of every few characters of the first operand. */
+    SPLITS,
+    /** A higher fixed price, for work of about a microsecond. */
+    SLOW,
+    /** Steps and bytes for the stack trace of a new exception, by the depth of the run. */
+    TRACES,
     /** Steps for the square of each operand's digits. An int argument is a number of digits. */
     MULTIPLIES,
     /** The result is a stream with no source in memory, which pays for each element as it is drawn. */

@@ -57,6 +57,12 @@ final class Charging {
             case JOINS -> pair("join");
             case SEARCHES -> pair("search");
             case CROSSES -> pair("cross");
+            case SEARCHES_BACK -> pair("searchBack");
+            case RETAINS -> pair("retain");
+            case COUNTS -> objects(0, 1, "count");
+            case SPLITS -> objects(0, 1, "split");
+            case SLOW -> after.add(callGuest("Costs", "slow", "()V"));
+            case TRACES -> after.add(callMeter("trace", "()V"));
             case SIZED -> ints("elements");
             case MULTIPLIES -> {
                 objects(0, types.size(), "multiply");

@@ -102,9 +102,9 @@ final class Classes {
                 .orElseThrow();
     }
 
-    /** A class of the JDK or of the API, not initialized. */
+    /** A class of the JDK, the API or the guest package, not initialized. */
     static @Nullable Class<?> outside(String name) {
-        if (!name.startsWith("java/") && !name.startsWith(Bytecode.API)) {
+        if (!name.startsWith("java/") && !name.startsWith(Bytecode.API) && !name.startsWith(Bytecode.GUEST)) {
             return null;
         }
         try {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.sandbox;
 
+import dev.stillframe.core.codec.Version1;
 import java.time.DateTimeException;
 import java.time.format.DateTimeParseException;
 
@@ -8,6 +9,8 @@ import java.time.format.DateTimeParseException;
  * their identity hashes, and vanish once the JIT compiler has seen them thrown often enough.
  */
 public final class Faults {
+    private static final String CONFLICT = "Conflict found:";
+
     private Faults() {}
 
     /** The exception itself, or one of the same class with a fixed message. */
@@ -39,14 +42,17 @@ public final class Faults {
         return message == null ? simpleName : simpleName + ": " + message;
     }
 
-    /** The JDK lists the fields that it parsed in the order of their enums' identity hashes. */
+    /** The JDK lists the fields that it parsed, and looks for a conflict among them, in the order of their enums' identity hashes. */
     private static Throwable withoutParsedFields(Throwable thrown) {
         String message = String.valueOf(thrown.getMessage());
         int fields = message.indexOf(" from TemporalAccessor: {");
-        if (fields < 0) {
+        int conflict = Version1.isReplaying() ? -1 : message.lastIndexOf(CONFLICT);
+        if (fields < 0 && conflict < 0) {
             return thrown;
         }
-        String shorter = message.substring(0, fields);
+        String shorter = fields >= 0
+                ? message.substring(0, fields)
+                : message.substring(0, conflict) + CONFLICT + " the fields of the date or time disagree";
         if (thrown instanceof DateTimeParseException failed) {
             return replace(
                     thrown, new DateTimeParseException(shorter, failed.getParsedString(), failed.getErrorIndex()));

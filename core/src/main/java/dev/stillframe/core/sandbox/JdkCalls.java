@@ -1,5 +1,6 @@
 package dev.stillframe.core.sandbox;
 
+import static dev.stillframe.core.sandbox.Bytecode.GUEST;
 import static dev.stillframe.core.sandbox.Bytecode.callGuest;
 import static dev.stillframe.core.sandbox.Bytecode.code;
 
@@ -8,6 +9,7 @@ import java.util.Map;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
@@ -21,8 +23,21 @@ final class JdkCalls {
     static final String CONCAT_FACTORY = "java/lang/invoke/StringConcatFactory";
 
     private static final Type STRING = Type.getType(String.class);
-    private static final Map<String, String> ORDERED =
-            Map.of("java/util/HashMap", "java/util/LinkedHashMap", "java/util/HashSet", "java/util/LinkedHashSet");
+
+    /** The collections that are made as a subclass, which keeps the order of insertion and pays for hidden work. */
+    private static final Map<String, String> METERED = Map.of(
+            "java/util/HashMap",
+            GUEST + "MeteredMap",
+            "java/util/LinkedHashMap",
+            GUEST + "MeteredMap",
+            "java/util/HashSet",
+            GUEST + "MeteredSet",
+            "java/util/LinkedHashSet",
+            GUEST + "MeteredSet",
+            "java/util/ArrayList",
+            GUEST + "MeteredList",
+            "java/util/ArrayDeque",
+            GUEST + "MeteredDeque");
 
     private final MethodNode method;
     private final int firstSpare;
@@ -41,7 +56,10 @@ final class JdkCalls {
                 when concat.bsm.getOwner().equals(CONCAT_FACTORY) -> calls.concatenate(concat);
                 case TypeInsnNode creation
                 when creation.getOpcode() == Opcodes.NEW ->
-                    creation.desc = ORDERED.getOrDefault(creation.desc, creation.desc);
+                    creation.desc = METERED.getOrDefault(creation.desc, creation.desc);
+                case FieldInsnNode field
+                when members.of(field.owner, field.name, field.desc) instanceof Treatment.Replaced replaced ->
+                    field.owner = GUEST + replaced.guestClass();
                 case JumpInsnNode jump
                 when jump.getOpcode() == Opcodes.IF_ACMPEQ || jump.getOpcode() == Opcodes.IF_ACMPNE ->
                     calls.compare(jump);
@@ -58,7 +76,7 @@ final class JdkCalls {
             case Treatment.Refused _ -> throw new IllegalStateException(call.name + " passed the check");
         }
         if (call.name.equals("<init>")) {
-            call.owner = ORDERED.getOrDefault(call.owner, call.owner);
+            call.owner = METERED.getOrDefault(call.owner, call.owner);
         }
     }
 

@@ -24,6 +24,11 @@ public final class Meter {
 
     private static final int CATCH_STEPS = 500;
 
+    /** What a frame adds to a stack trace, with the JDK's frames that may lie under it. */
+    private static final int TRACED_FRAME_STEPS = 16;
+
+    private static final int TRACED_FRAME_BYTES = 96;
+
     @SuppressWarnings("StaticAssignmentOfThrowable") // It has no state, and must be there when memory is not.
     private static final Stop STOP = new Stop();
 
@@ -180,9 +185,17 @@ public final class Meter {
         if (thrown instanceof VirtualMachineError error) {
             throw meter.exceed(exhaustedBy(error));
         }
+        // The count is still that of the method that threw.
+        trace();
         meter.frames = framesOnEntry - weight;
         meter.loop(CATCH_STEPS, 0);
         return Faults.steady(thrown);
+    }
+
+    /** Pays for a stack trace as deep as the run is now. */
+    public static void trace() {
+        long depth = Math.max(0, MAX_FRAMES - (long) current().frames);
+        charge(depth * TRACED_FRAME_STEPS, depth * TRACED_FRAME_BYTES);
     }
 
     public static void composed(@Nullable Object function, @Nullable Object part) {

@@ -51,17 +51,15 @@ final class Metering {
         method.maxLocals = framesLocal + 1;
     }
 
-    static void instrument(MethodNode method, Classes classes, Halting halting) {
+    /** @param calledByJdk whether a loop of the JDK's may call the method, so that even a short one must pay */
+    static void instrument(MethodNode method, boolean calledByJdk, Classes classes, Halting halting) {
         var tariff = new Tariff(method, classes);
         Map<LabelNode, Integer> loops = loops(method);
-        boolean metered = !loops.isEmpty() || !tariff.isNegligible();
-        if (!metered && !MethodReferences.isLambda(method)) {
+        if (loops.isEmpty() && tariff.isNegligible() && !calledByJdk) {
             return;
         }
         int meterLocal = method.maxLocals;
-        if (metered) {
-            new Metering(method, tariff, meterLocal).instrument(loops);
-        }
+        new Metering(method, tariff, meterLocal).instrument(loops);
         halting.instrument(method, meterLocal);
         method.instructions.insert(
                 code(callMeter("current", "()L" + Bytecode.METER + ";"), new VarInsnNode(Opcodes.ASTORE, meterLocal)));

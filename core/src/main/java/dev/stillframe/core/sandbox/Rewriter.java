@@ -33,15 +33,24 @@ final class Rewriter {
         forEachClass(type -> type.methods.forEach(method -> JdkCalls.rewrite(method, members)));
         var halting = new Halting(classes);
         forEachClass(type -> {
+            boolean functional = classes.ancestry(type.name).stream().anyMatch(Rewriter::isCalledInLoops);
             for (MethodNode method : type.methods) {
                 if (!Records.isGenerated(type, method)) {
-                    Metering.instrument(method, classes, halting);
+                    boolean calledByJdk =
+                            MethodReferences.isLambda(method) || (functional && !method.name.startsWith("<"));
+                    Metering.instrument(method, calledByJdk, classes, halting);
                 }
             }
             Records.rewrite(type);
             files.put(type.name, write(type));
         });
         return files;
+    }
+
+    private static boolean isCalledInLoops(String type) {
+        return type.startsWith("java/util/function/")
+                || type.equals("java/util/Iterator")
+                || type.equals("java/util/Comparator");
     }
 
     List<Link> links() {

@@ -23,6 +23,8 @@ public final class Sandbox {
         }
     };
 
+    private static final String METERED = Bytecode.javaName(Bytecode.GUEST) + "Metered";
+
     private final SandboxLoader loader;
     private final List<Link> links;
     private final List<Class<?>> classes = new ArrayList<>();
@@ -81,6 +83,11 @@ public final class Sandbox {
 
     public List<Link> links() {
         return links;
+    }
+
+    /** The JDK's collection that a metered one stands for, or else the class itself. */
+    public static Class<?> asDeclared(Class<?> type) {
+        return type.getName().startsWith(METERED) && !type.isMemberClass() ? type.getSuperclass() : type;
     }
 
     /** Whether a class is an application's own. */

@@ -126,7 +126,8 @@ final class Statics {
                 if (mutable != null) {
                     problems.add(
                             type.getName() + "." + field.getName(),
-                            "holds " + mutable.getTypeName() + ", which can change; use List.of, Set.of, Map.of or"
+                            "holds " + Sandbox.asDeclared(mutable).getTypeName()
+                                    + ", which can change; use List.of, Set.of, Map.of or"
                                     + " records for constants, and a Table for state");
                 }
             }
@@ -154,7 +155,7 @@ final class Statics {
         if (type.isArray() || value instanceof Throwable) {
             return null;
         }
-        boolean ours = type.getClassLoader() == sandbox.application().getClassLoader();
+        boolean ours = Sandbox.isServiceCode(type);
         if ((ours && !(value instanceof Entry))
                 || (value instanceof Record && !type.getModule().isNamed())) {
             return fields(value);

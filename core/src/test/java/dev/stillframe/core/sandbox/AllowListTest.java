@@ -41,7 +41,8 @@ class AllowListTest {
         List<String> checked = new ArrayList<>();
         for (String name : AllowList.RULES.sections().keySet()) {
             for (MethodInsnNode call : name.endsWith("*") ? List.<MethodInsnNode>of() : members(name)) {
-                if (!call.desc.contains("AbstractStringBuilder")
+                if (!call.desc.isEmpty()
+                        && !call.desc.contains("AbstractStringBuilder")
                         && AllowList.RULES.find(name, call.name, call.desc, () -> true)
                                 instanceof Treatment.Replaced replaced) {
                     assertThat(Type.getReturnType(Replacing.find(call, replaced)))

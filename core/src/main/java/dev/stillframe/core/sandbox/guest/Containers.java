@@ -27,7 +27,7 @@ public final class Containers {
     public static <T> Set<T> copyOfSet(Collection<? extends T> elements) {
         Costs.compare(elements);
         Costs.copy(elements);
-        var set = new LinkedHashSet<T>();
+        var set = new MeteredSet<T>();
         for (T element : elements) {
             set.add(Objects.requireNonNull(element));
         }
@@ -50,14 +50,24 @@ public final class Containers {
 
     @SuppressWarnings("NonApiType") // The type of what it replaces.
     public static HashMap<?, ?> newHashMap(int expected) {
+        return newLinkedHashMap(expected);
+    }
+
+    @SuppressWarnings("NonApiType") // The type of what it replaces.
+    public static LinkedHashMap<?, ?> newLinkedHashMap(int expected) {
         Costs.elements(expected);
-        return LinkedHashMap.newLinkedHashMap(expected);
+        return new MeteredMap<>(expected);
     }
 
     @SuppressWarnings("NonApiType") // The type of what it replaces.
     public static HashSet<?> newHashSet(int expected) {
+        return newLinkedHashSet(expected);
+    }
+
+    @SuppressWarnings("NonApiType") // The type of what it replaces.
+    public static LinkedHashSet<?> newLinkedHashSet(int expected) {
         Costs.elements(expected);
-        return LinkedHashSet.newLinkedHashSet(expected);
+        return new MeteredSet<>(expected);
     }
 
     public static void arraycopy(Object source, int from, Object target, int to, int length) {
@@ -67,7 +77,7 @@ public final class Containers {
 
     private static <K, V> Map<K, V> mapFrom(Collection<? extends Map.Entry<? extends K, ? extends V>> entries) {
         Costs.copy(entries);
-        var map = new LinkedHashMap<K, V>();
+        var map = new MeteredMap<K, V>();
         for (Map.Entry<? extends K, ? extends V> entry : entries) {
             K key = Costs.weighed(Objects.requireNonNull(entry.getKey()));
             if (map.put(key, Objects.requireNonNull(entry.getValue())) != null) {

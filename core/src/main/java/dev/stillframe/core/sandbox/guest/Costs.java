@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.RandomAccess;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Pays for JDK work by the sizes of its operands. A price never depends on an object's identity or capacity. */
@@ -24,6 +25,16 @@ public final class Costs {
     private static final int PRODUCTS_PER_STEP = 16;
 
     private static final int COMPOSED_BYTES = 256;
+
+    private static final int SLOW_CALL_STEPS = 48;
+
+    /** The classes of the views of a sorted set or map. */
+    private static final ClassValue<Boolean> MAY_COUNT = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return type == TreeSet.class || type.getName().matches("java.util.(TreeMap..+|AbstractMap.\\d)");
+        }
+    };
 
     private Costs() {}
 
@@ -71,9 +82,38 @@ public final class Costs {
     }
 
     public static void shift(@Nullable Object list) {
-        if (list instanceof RandomAccess) {
-            Meter.charge(length(list) / ELEMENTS_MOVED_PER_STEP, 0);
+        if (list instanceof RandomAccess && !(list instanceof MeteredList)) {
+            move(length(list));
         }
+    }
+
+    static void move(long elements) {
+        if (elements >= ELEMENTS_MOVED_PER_STEP) {
+            Meter.charge(elements / ELEMENTS_MOVED_PER_STEP, 0);
+        }
+    }
+
+    /** A range of a sorted set or map does not know its size, and counts. */
+    public static void count(@Nullable Object collection) {
+        if (collection != null && MAY_COUNT.get(collection.getClass()) && isRange(collection)) {
+            scan(collection);
+        }
+    }
+
+    public static void slow() {
+        Meter.charge(SLOW_CALL_STEPS, 0);
+    }
+
+    public static void split(@Nullable Object text) {
+        Meter.charge(length(text), length(text) * ELEMENT_BYTES / 2);
+    }
+
+    public static void searchBack(@Nullable Object within, @Nullable Object sought) {
+        Meter.charge(length(within) * Math.max(1, length(sought)) / CHARS_PER_STEP, 0);
+    }
+
+    public static void retain(@Nullable Object kept, @Nullable Object allowed) {
+        search(allowed, kept);
     }
 
     public static void join(@Nullable Object collection, @Nullable Object added) {
@@ -175,5 +215,12 @@ public final class Costs {
             case StringJoiner joiner -> joiner.length();
             default -> value.getClass().isArray() ? Array.getLength(value) : 0;
         };
+    }
+
+    /** A whole tree and a range of it can be of one class, but the JDK walks them with different ones. */
+    private static boolean isRange(Object view) {
+        Collection<?> items = view instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) view;
+        String walker = items.spliterator().getClass().getName();
+        return !(walker.startsWith("java.util.TreeMap$") && walker.endsWith("Spliterator"));
     }
 }

@@ -5,6 +5,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Formatting with no default locale, time zone or line separator, whose widths are paid for before they are filled. */
@@ -13,6 +14,8 @@ public final class Formats {
 
     /** The most that a double needs without an exponent. */
     private static final int NUMBER_CHARS = 330;
+
+    private static final Pattern UPPER_CASE = Pattern.compile("%[^a-zA-Z%]*S");
 
     private Formats() {}
 
@@ -29,6 +32,8 @@ public final class Formats {
         Object[] steady =
                 arguments == null ? new Object[1] : Arrays.copyOf(arguments, arguments.length, Object[].class);
         long longest = 0;
+        boolean upperCase =
+                format.indexOf('S') >= 0 && UPPER_CASE.matcher(format).find();
         for (int i = 0; i < steady.length; i++) {
             Object argument = steady[i];
             if (argument instanceof Number || argument instanceof Character || argument instanceof Boolean) {
@@ -37,6 +42,9 @@ public final class Formats {
             } else if (argument != null) {
                 String text = Strings.piece(argument);
                 steady[i] = text;
+                if (upperCase) {
+                    Cases.payForUpperCaseAtOnce(text);
+                }
                 longest = Math.max(longest, text.length());
             }
         }
@@ -45,8 +53,12 @@ public final class Formats {
     }
 
     public static DateTimeFormatter ofPattern(String pattern) {
+        return ofPattern(pattern, Locale.ROOT);
+    }
+
+    public static DateTimeFormatter ofPattern(String pattern, Locale locale) {
         Meter.charge((long) SPECIFIER_STEPS * pattern.length(), (long) SPECIFIER_STEPS * pattern.length());
-        return DateTimeFormatter.ofPattern(pattern, Locale.ROOT);
+        return DateTimeFormatter.ofPattern(pattern, locale);
     }
 
     /** Pays for each specifier, and spells out {@code %n}. */

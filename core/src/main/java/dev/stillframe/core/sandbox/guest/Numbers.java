@@ -1,11 +1,15 @@
 package dev.stillframe.core.sandbox.guest;
 
+import dev.stillframe.core.codec.Version1;
+import dev.stillframe.core.sandbox.Meter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 
-/** Powers, which are paid for by the size of their result before it is computed. */
+/** Powers and divisors, which are paid for before they are computed, and half floats. */
 public final class Numbers {
+    private static final int DIVISOR_PASSES = 32;
+
     private Numbers() {}
 
     public static BigInteger pow(BigInteger base, int exponent) {
@@ -27,5 +31,28 @@ public final class Numbers {
             Costs.digits((long) base.precision() + 2L * context.getPrecision());
         }
         return base.pow(exponent, context);
+    }
+
+    public static BigInteger gcd(BigInteger first, BigInteger second) {
+        payForEuclid(first, second);
+        return first.gcd(second);
+    }
+
+    public static BigInteger modInverse(BigInteger number, BigInteger modulus) {
+        payForEuclid(number, modulus);
+        return number.modInverse(modulus);
+    }
+
+    /** A NaN's sign and payload would show in the result. */
+    public static short floatToFloat16(float number) {
+        return Float.floatToFloat16(Float.isNaN(number) && !Version1.isReplaying() ? Float.NaN : number);
+    }
+
+    /** A pass over the numbers for each bit, where multiplying makes one for each word. */
+    private static void payForEuclid(BigInteger first, BigInteger second) {
+        Costs.multiply(first);
+        Costs.multiply(second);
+        long words = 1L + Math.max(first.bitLength(), second.bitLength()) / Integer.SIZE;
+        Meter.charge(DIVISOR_PASSES * words + 2 * words * words, 0);
     }
 }

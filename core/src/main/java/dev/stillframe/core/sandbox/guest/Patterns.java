@@ -22,6 +22,8 @@ public final class Patterns {
 
     public static Pattern compile(String regex, int flags) {
         Meter.charge((long) COMPILE_STEPS_PER_CHAR * regex.length(), (long) COMPILE_BYTES_PER_CHAR * regex.length());
+        // The JDK prepares a literal for searching in the square of its length.
+        Meter.charge((long) regex.length() * regex.length() / COMPILE_STEPS_PER_CHAR, 0);
         return Pattern.compile(regex, flags);
     }
 

@@ -2,8 +2,6 @@ package dev.stillframe.core.sandbox.guest;
 
 import dev.stillframe.core.sandbox.Meter;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,34 +15,60 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /** Streams that pay for work done without service code, and collectors that keep the order of encounter. */
 public final class Streams {
     private static final int ELEMENT_STEPS = 4;
     private static final int ELEMENT_BYTES = 16;
+    private static final int OBJECT_BYTES = 32;
+    private static final int NODE_BYTES = 40;
+    private static final int GROUP_BYTES = 160;
 
     private Streams() {}
 
     // A filter, not peek: a stream that knows its size would allocate for all of it before the first element.
 
     public static <T> Stream<T> counted(Stream<T> stream) {
-        return stream.filter(_ -> drawn());
+        return stream.filter(_ -> drawn(OBJECT_BYTES));
     }
 
     public static IntStream counted(IntStream stream) {
-        return stream.filter(_ -> drawn());
+        return stream.filter(_ -> drawn(ELEMENT_BYTES));
     }
 
     public static LongStream counted(LongStream stream) {
-        return stream.filter(_ -> drawn());
+        return stream.filter(_ -> drawn(ELEMENT_BYTES));
     }
 
     public static DoubleStream counted(DoubleStream stream) {
-        return stream.filter(_ -> drawn());
+        return stream.filter(_ -> drawn(ELEMENT_BYTES));
     }
 
     public static <T> Stream<T> distinct(Stream<T> stream) {
-        return stream.peek(Costs::compare).distinct();
+        return stream.peek(Costs::compare).filter(new MeteredSet<T>()::add);
+    }
+
+    public static IntStream distinct(IntStream stream) {
+        return stream.filter(new MeteredSet<Integer>()::add);
+    }
+
+    public static LongStream distinct(LongStream stream) {
+        return stream.filter(new MeteredSet<Long>()::add);
+    }
+
+    public static DoubleStream distinct(DoubleStream stream) {
+        return stream.filter(new MeteredSet<Double>()::add);
+    }
+
+    public static <T> Stream<T> concat(Stream<? extends T> first, Stream<? extends T> second) {
+        Stream<T> both = Stream.concat(first, second);
+        return StreamSupport.stream(new Concatenation<>(both.spliterator()), false)
+                .onClose(both::close);
+    }
+
+    public static <T> Collector<T, ?, List<T>> toList() {
+        return Collectors.toCollection(MeteredList::new);
     }
 
     public static <T> Stream<T> sorted(Stream<T> stream) {
@@ -52,11 +76,14 @@ public final class Streams {
     }
 
     public static <T, C extends Collection<T>> Collector<T, ?, C> toCollection(Supplier<C> factory) {
-        return Collectors.mapping(Costs::weighed, Collectors.toCollection(factory));
+        return Collector.of(factory, Streams::collect, (first, second) -> {
+            first.addAll(second);
+            return first;
+        });
     }
 
     public static <T> Collector<T, ?, Set<T>> toSet() {
-        return toCollection(LinkedHashSet::new);
+        return toCollection(MeteredSet::new);
     }
 
     public static <T> Collector<T, ?, Set<T>> toUnmodifiableSet() {
@@ -72,12 +99,12 @@ public final class Streams {
 
     public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
             Function<T, K> key, Function<T, V> value, BinaryOperator<V> merge) {
-        return toMap(key, value, merge, LinkedHashMap::new);
+        return toMap(key, value, merge, MeteredMap::new);
     }
 
     public static <T, K, V, M extends Map<K, V>> Collector<T, ?, M> toMap(
             Function<T, K> key, Function<T, V> value, BinaryOperator<V> merge, Supplier<M> factory) {
-        return Collectors.toMap(key.andThen(Costs::weighed), value, merge, factory);
+        return Collectors.toMap(key.andThen(Costs::weighed), value.andThen(Streams::kept), merge, factory);
     }
 
     public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(Function<T, K> key, Function<T, V> value) {
@@ -90,16 +117,16 @@ public final class Streams {
     }
 
     public static <T, K> Collector<T, ?, Map<K, List<T>>> groupingBy(Function<T, K> key) {
-        return groupingBy(key, Collectors.toList());
+        return groupingBy(key, toList());
     }
 
     public static <T, K, D> Collector<T, ?, Map<K, D>> groupingBy(Function<T, K> key, Collector<T, ?, D> downstream) {
-        return groupingBy(key, LinkedHashMap::new, downstream);
+        return groupingBy(key, MeteredMap::new, downstream);
     }
 
     public static <T, K, D, M extends Map<K, D>> Collector<T, ?, M> groupingBy(
             Function<T, K> key, Supplier<M> factory, Collector<T, ?, D> downstream) {
-        return Collectors.groupingBy(key.andThen(Costs::weighed), factory, downstream);
+        return Collectors.groupingBy(key.andThen(Costs::weighed), factory, paidByGroup(downstream));
     }
 
     public static Collector<CharSequence, ?, String> joining() {
@@ -119,8 +146,33 @@ public final class Streams {
                 StringJoiner::toString);
     }
 
-    private static boolean drawn() {
-        Meter.current().loop(ELEMENT_STEPS, ELEMENT_BYTES);
+    private static boolean drawn(int bytes) {
+        Meter.current().loop(ELEMENT_STEPS, bytes);
         return true;
+    }
+
+    private static <T> void collect(Collection<T> collection, T element) {
+        boolean paysItself = collection instanceof MeteredSet || collection instanceof MeteredList;
+        if (collection.add(Costs.weighed(element)) && !paysItself) {
+            Meter.charge(0, NODE_BYTES);
+        }
+    }
+
+    private static <T> T kept(T value) {
+        Meter.charge(0, ELEMENT_BYTES);
+        return value;
+    }
+
+    private static <T, A, R> Collector<T, A, R> paidByGroup(Collector<T, A, R> group) {
+        Supplier<A> container = () -> {
+            Meter.charge(ELEMENT_STEPS, GROUP_BYTES);
+            return group.supplier().get();
+        };
+        return Collector.of(
+                container,
+                group.accumulator(),
+                group.combiner(),
+                group.finisher(),
+                group.characteristics().toArray(Collector.Characteristics[]::new));
     }
 }

@@ -3,7 +3,6 @@ package dev.stillframe.core.sandbox.guest;
 import dev.stillframe.core.sandbox.Meter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -57,14 +56,6 @@ public final class Strings {
         long matches = sought.isEmpty() ? text.length() + 1L : occurrences(text, sought);
         Costs.chars(text.length() + matches * (1L + replacement.length()));
         return text.replace(sought, replacement);
-    }
-
-    public static String toLowerCase(String text) {
-        return piece(text.toLowerCase(Locale.ROOT));
-    }
-
-    public static String toUpperCase(String text) {
-        return piece(text.toUpperCase(Locale.ROOT));
     }
 
     public static byte[] getBytes(String text) {

@@ -9,7 +9,10 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
+import java.util.IntSummaryStatistics;
 import java.util.Iterator;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -89,6 +92,12 @@ public final class Values {
             case Row<?, ?> _ -> textRecord(value, "key;value");
             case Outcome.Done<?> _ -> textRecord(value, "value");
             case Class<?> type -> getName(type);
+            case IntSummaryStatistics of ->
+                summary(of, "%d", of.getCount(), of.getSum(), of.getMin(), of.getAverage(), of.getMax());
+            case LongSummaryStatistics of ->
+                summary(of, "%d", of.getCount(), of.getSum(), of.getMin(), of.getAverage(), of.getMax());
+            case DoubleSummaryStatistics of ->
+                summary(of, "%f", of.getCount(), of.getSum(), of.getMin(), of.getAverage(), of.getMax());
             default -> ownText(value);
         };
     }
@@ -114,11 +123,11 @@ public final class Values {
 
     /** A lambda's class is named after its address. */
     public static String getName(Class<?> type) {
-        return type.isHidden() ? "lambda" : type.getName();
+        return type.isHidden() ? "lambda" : Sandbox.asDeclared(type).getName();
     }
 
     public static String getSimpleName(Class<?> type) {
-        return type.isHidden() ? "lambda" : type.getSimpleName();
+        return type.isHidden() ? "lambda" : Sandbox.asDeclared(type).getSimpleName();
     }
 
     /** What a value holds, or null if it is no container. */
@@ -159,6 +168,12 @@ public final class Values {
         return hash;
     }
 
+    /** The JDK's own text, which would follow the default locale. */
+    private static String summary(Object statistics, String number, Object... figures) {
+        String format = "{count=%d, sum=#, min=#, average=%f, max=#}".replace("#", number);
+        return statistics.getClass().getSimpleName() + Formats.format(format, figures);
+    }
+
     private static String ownText(Object value) {
         Class<?> type = value.getClass();
         if (!HAS_TEXT.get(type) || PRINT_IDENTITIES.contains(type.getPackageName())) {
@@ -189,6 +204,7 @@ public final class Values {
     private static boolean isPlain(@Nullable Object value) {
         return value != null
                 && !(value instanceof Enum)
+                && !(value instanceof Throwable)
                 && (value instanceof String
                         || value instanceof Number
                         || value instanceof Boolean
