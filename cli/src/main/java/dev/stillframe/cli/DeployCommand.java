@@ -3,6 +3,7 @@ package dev.stillframe.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.Installation;
+import dev.stillframe.core.catalog.Release;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,8 +21,8 @@ final class DeployCommand implements Runnable {
     @Option(
             names = "--spread",
             paramLabel = "N",
-            description = "Multiplies the shards of each sharded service. Default: 1.")
-    int spread = 1;
+            description = "Multiplies the shards of each sharded service. Default: as deployed, or else 1.")
+    int spread = Release.SAME_SPREAD;
 
     @Override
     public void run() {

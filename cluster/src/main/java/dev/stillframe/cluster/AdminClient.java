@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.cluster.Topology;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -133,8 +134,9 @@ public final class AdminClient implements AutoCloseable {
 
     public JsonNode deploy(byte[] jar, int spread) throws IOException {
         int node = anyReady(config.members()).node();
-        HttpRequest.Builder request =
-                request(node, "/v1/admin/deploy?spread=" + spread).POST(BodyPublishers.ofByteArray(jar));
+        HttpRequest.Builder request = request(
+                        node, "/v1/admin/deploy" + (spread == Release.SAME_SPREAD ? "" : "?spread=" + spread))
+                .POST(BodyPublishers.ofByteArray(jar));
         return JSON.readTree(succeed(node, request, DEPLOY_TIMEOUT));
     }
 

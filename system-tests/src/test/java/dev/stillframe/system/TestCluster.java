@@ -74,7 +74,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     static TestCluster start(ClusterFolder folder) {
-        var cluster = new TestCluster(LocalCluster.start(folder, OPTIONS));
+        return start(folder, OPTIONS);
+    }
+
+    static TestCluster start(ClusterFolder folder, LocalCluster.Options options) {
+        var cluster = new TestCluster(LocalCluster.start(folder, options));
         try {
             cluster.admin().deploy(Installation.current().application("probe"), 1);
             return cluster;

@@ -39,6 +39,23 @@ class UnlikeReplicasTest {
             @Service(name = "diary") class Diary {
                 static final Table<Integer, String> PAGES = Table.of("pages", Integer.class, String.class);
 
+                static final Table<Integer, Double> MEANS = Table.of("means", Integer.class, Double.class);
+
+                static double mean(int count) { return Math.max(Double.NaN, 0.0 / count); }
+
+                /** Often enough for the optimising compiler to take over, on the replica that has one. */
+                static String overflows(Update cx, int n) {
+                    var seen = new TreeSet<String>();
+                    double mean = 0;
+                    for (int i = 0; i < 300; i++) {
+                        seen.add(complaint(() -> Math.multiplyExact(Long.MAX_VALUE, 100 + n)));
+                        seen.add(complaint(() -> Duration.ofSeconds(Long.MAX_VALUE).plusSeconds(1 + n)));
+                        mean = mean(n - n);
+                    }
+                    cx.put(MEANS, n, mean);
+                    return seen.toString();
+                }
+
                 static String complaint(Runnable mistake) {
                     try {
                         mistake.run();
@@ -66,6 +83,9 @@ class UnlikeReplicasTest {
                             complaint(() -> nothing.length()),
                             complaint(() -> { int[] none = {}; none[n]++; }),
                             complaint(() -> cx.call(Oracle::divide, n % 2)),
+                            overflows(cx, n) + IntStream.of(n, 1).summaryStatistics(),
+                            complaint(() -> LocalDate.parse("2026-03-01 Mon 7 4",
+                                    java.time.format.DateTimeFormatter.ofPattern("uuuu-MM-dd EEE D Q"))),
                             "" + cx.newId());
                     cx.put(PAGES, n, page);
                     cx.send(Oracle::keep, page);

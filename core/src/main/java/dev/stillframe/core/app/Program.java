@@ -1,7 +1,9 @@
 package dev.stillframe.core.app;
 
 import dev.stillframe.api.Table;
+import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
+import dev.stillframe.core.codec.Evolution;
 import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.Sandbox;
 import java.util.IdentityHashMap;
@@ -15,12 +17,16 @@ import org.jspecify.annotations.Nullable;
 public final class Program {
     private final String name;
     private final Sandbox sandbox;
+    private final long bytes;
+    private final Evolution evolution;
     private final Codecs codecs = new Codecs();
     private final SequencedMap<Class<?>, ServiceType> servicesByClass = new LinkedHashMap<>();
     private final IdentityHashMap<Table<?, ?>, TableType> tables = new IdentityHashMap<>();
     private List<ServiceType> services = List.of();
 
-    Program(String name, Sandbox sandbox) {
+    Program(String name, Sandbox sandbox, long bytes) {
+        this.bytes = bytes;
+        this.evolution = new Evolution(sandbox::hasOwnConstructor);
         this.name = name;
         this.sandbox = sandbox;
     }
@@ -52,6 +58,43 @@ public final class Program {
 
     public @Nullable ServiceType service(Class<?> type) {
         return servicesByClass.get(type);
+    }
+
+    public @Nullable ServiceType service(String name) {
+        return services.stream()
+                .filter(service -> service.name().equals(name))
+                .findAny()
+                .orElse(null);
+    }
+
+    /** The most memory that it may hold: its classes, and all that its static initializers made. */
+    public long bytes() {
+        return bytes;
+    }
+
+    /** Whether a stored message that another version reads could be unreadable to this one, although both are compatible. */
+    public boolean mayRefuseMessagesOf(@Nullable Program other) {
+        return services.stream()
+                .flatMap(service -> service.methods().stream())
+                .filter(method -> method.kind() != ServiceMethod.Kind.READ)
+                .anyMatch(method -> {
+                    ServiceType service = other == null
+                            ? null
+                            : other.service(method.service().name());
+                    ServiceMethod old = service == null ? null : service.method(method.name());
+                    // A version that sends no such message any more is not compared, but some may still wait.
+                    return old == null
+                            || mayRefuse(method.argument(), old.argument())
+                            || mayRefuse(method.reply(), old.reply());
+                });
+    }
+
+    boolean mayRefuse(Codec reader, Codec other) {
+        return !reader.cannotRead(other).isEmpty() || evolution.mayRefuse(reader, other);
+    }
+
+    Evolution evolution() {
+        return evolution;
     }
 
     /** Null if the table is not in a static final field of a service. */

@@ -71,10 +71,11 @@ final class ProgramLoader {
             service.methods()
                     .forEach(method -> entries.put(method, sandbox.entry(method.method(), method.keyComponent())));
         }
-        sandbox.initialize(new Balance(INITIALIZER_STEPS, INITIALIZER_BYTES), problems);
+        var left = new Balance(INITIALIZER_STEPS, INITIALIZER_BYTES);
+        sandbox.initialize(left, problems);
         endStage();
 
-        var program = new Program(application.name(), sandbox);
+        var program = new Program(application.name(), sandbox, sandbox.codeBytes() + INITIALIZER_BYTES - left.bytes);
         var services = new LinkedHashMap<Class<?>, ServiceType>();
         int slot = 0;
         for (Declaration declaration : declared) {

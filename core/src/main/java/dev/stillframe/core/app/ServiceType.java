@@ -81,6 +81,12 @@ public final class ServiceType {
                 .orElse(null);
     }
 
+    /** Its table that finds the rows of another version's, if it has one. */
+    public @Nullable TableType rowsOf(TableType table) {
+        TableType own = counterpartOf(table);
+        return own != null && own.identity().equals(table.identity()) ? own : null;
+    }
+
     /** Its tables that another version of it lacks. */
     List<TableType> tablesMissingFrom(ServiceType other) {
         return tables.stream()

@@ -2,6 +2,7 @@ package dev.stillframe.core.app;
 
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.KeyCodec;
+import org.jspecify.annotations.Nullable;
 
 /** A table that a service declares. Its name identifies it across versions of the application; its index does not. */
 public final class TableType {
@@ -43,6 +44,14 @@ public final class TableType {
     /** Where its rows lie: a later table that has its name and other types must not find them. */
     public String identity() {
         return name + ":" + key.layout() + ":" + value.layout();
+    }
+
+    /** Whether a row that another version reads or has left could be unreadable, although both are compatible. */
+    public boolean mayRefuseRowsOf(@Nullable Program other) {
+        ServiceType namesake = other == null ? null : other.service(service.name());
+        TableType old = namesake == null ? null : namesake.rowsOf(this);
+        Program program = service.program();
+        return old == null || program.evolution().mayRefuse(key) || program.mayRefuse(value, old.value);
     }
 
     @Override

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * a service that stays: a message for that would hold up those behind it.
  */
 final class Upgrade {
+    private static final long TRIAL_STEPS = 5_000_000;
+    private static final long TRIAL_BYTES = 32 << 20;
+
     private final List<String> obstacles = new ArrayList<>();
     private final boolean rollback;
 
@@ -52,7 +55,7 @@ final class Upgrade {
             TableType stored = old.counterpartOf(table);
             if (stored != null) {
                 refuse(table, "cannot read stored keys", table.key().cannotRead(stored.key()));
-                refuse(table, "cannot read stored values", table.value().cannotRead(stored.value()));
+                refuse(table, "cannot read stored values", unreadable(next.program(), table.value(), stored.value()));
             }
         }
         List<TableType> removed = old.tablesMissingFrom(next);
@@ -106,7 +109,21 @@ final class Upgrade {
 
     private static List<String> unreadable(
             Function<ServiceMethod, Codec> part, ServiceMethod writer, ServiceMethod reader) {
-        return part.apply(reader).cannotRead(part.apply(writer));
+        return unreadable(reader.service().program(), part.apply(reader), part.apply(writer));
+    }
+
+    private static List<String> unreadable(Program program, Codec reader, Codec writer) {
+        List<String> reasons = reader.cannotRead(writer);
+        if (!reasons.isEmpty()) {
+            return reasons;
+        }
+        try {
+            return program.metered(
+                    new Allowance(TRIAL_STEPS, TRIAL_BYTES),
+                    () -> program.evolution().missingFields(reader, writer));
+        } catch (OverBudget e) {
+            return List.of("when its constructors were tried, " + e.getMessage());
+        }
     }
 
     private static boolean picksTheSameShard(ServiceMethod.@Nullable Key old, ServiceMethod.@Nullable Key next) {

@@ -2,7 +2,7 @@ package dev.stillframe.core.block;
 
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.cluster.Settings;
-import dev.stillframe.core.codec.Nans;
+import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.wire.Decoder;
 
@@ -19,7 +19,7 @@ public final class OldBlocks {
             Settings settings, AppliedBlock previous, long term, byte[] payload, Catalog catalog) {
         Commands commands = parse(payload);
         var run = new BlockRun(settings, previous, term, commands, catalog);
-        return Nans.keepingRawBits(() -> {
+        return Version1.replay(() -> {
             for (Item item : commands.items()) {
                 if (item instanceof Item.Update update) {
                     run.commit(update, update.inputs().failure() == null ? run.runAgain(update) : null);

@@ -2,17 +2,16 @@ package dev.stillframe.core.catalog;
 
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.catalog.LoadedReleases.Loaded;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.state.Rows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -26,10 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Catalogs {
     private static final Logger LOG = LoggerFactory.getLogger(Catalogs.class);
-    private static final int KEPT = 16;
-
-    /** A load that has ended, one way or the other. */
-    private record Loaded(@Nullable Placement placement, String problem) {}
+    private static final int SPARE_HEAP_PERCENT = 5;
 
     /** The newest rows that a node has, of its own group or of one that it follows. */
     @FunctionalInterface
@@ -40,7 +36,7 @@ public final class Catalogs {
     private final Node node;
     private final NewestRows newest;
     private final byte[] deploymentKey = Deployment.key();
-    private final LinkedHashMap<Release, Loaded> loaded = new LinkedHashMap<>(KEPT, 0.75f, true);
+    private final LoadedReleases loaded;
     private final Map<ByteBuffer, Catalog> catalogs = new ConcurrentHashMap<>();
     private final Set<Release> loading = new HashSet<>();
     private byte @Nullable [] lastRow;
@@ -53,6 +49,7 @@ public final class Catalogs {
     public Catalogs(Node node, NewestRows newest) {
         this.node = node;
         this.newest = newest;
+        this.loaded = new LoadedReleases(node.settings().heapBytes() / 100 * SPARE_HEAP_PERCENT);
     }
 
     /** From any thread, with no lock. Null until the replica's thread has had the row's code from {@link #of}. */
@@ -99,28 +96,43 @@ public final class Catalogs {
 
     /** A release whose jar is installed in this group, or null until it is loaded. */
     public @Nullable Placement placement(Release release) {
-        Loaded done = loaded.get(release);
+        Loaded done = loaded.use(release);
         if (done != null) {
             return done.placement();
         }
         byte[] jar = loading.contains(release) ? null : newest.get(Jars.key(release));
         if (jar != null) {
             loading.add(release);
+            unloadSpare(0);
             node.host().bulkWorker().submit(() -> load(release, jar), result -> {
                 loading.remove(release);
-                keep(loaded, release, result);
-                catalogs.values()
-                        .removeIf(catalog -> !catalog.placements().stream()
-                                .map(Placement::release)
-                                .allMatch(loaded::containsKey));
+                loaded.add(release, result);
+                unloadSpare(1);
             });
         }
         return null;
     }
 
+    /** The spread that an application runs with, or 1 if it is new. */
+    public int spreadOf(String application) {
+        return running().stream()
+                .filter(release -> release.application().equals(application))
+                .mapToInt(Release::spread)
+                .findAny()
+                .orElse(1);
+    }
+
+    public long loadedCount() {
+        return loaded.all().count();
+    }
+
+    public long loadedBytes() {
+        return loaded.all().mapToLong(Loaded::bytes).sum();
+    }
+
     /** Why releases could not be loaded. */
     public Stream<String> problems() {
-        return loaded.values().stream().filter(done -> done.placement() == null).map(Loaded::problem);
+        return loaded.all().filter(done -> done.placement() == null).map(Loaded::problem);
     }
 
     private Loaded load(Release release, byte[] jar) {
@@ -134,10 +146,15 @@ public final class Catalogs {
         }
     }
 
-    private static <K, V> void keep(SequencedMap<K, V> map, K key, V value) {
-        map.put(key, value);
-        if (map.size() > KEPT) {
-            map.pollFirstEntry();
-        }
+    private List<Release> running() {
+        return Deployment.of(newest.get(deploymentKey)).releases();
+    }
+
+    private void unloadSpare(int fewest) {
+        loaded.trim(running(), fewest);
+        catalogs.values()
+                .removeIf(catalog ->
+                        !catalog.placements().stream().map(Placement::release).allMatch(loaded::has));
+        node.memory().codeTakes(loadedBytes());
     }
 }

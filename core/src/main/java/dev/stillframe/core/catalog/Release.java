@@ -14,6 +14,9 @@ import java.util.HexFormat;
 public record Release(String application, String version, int spread) {
     public static final int MAX_SPREAD = 1000;
 
+    /** Asks a deployment for the spread that its application has now, or 1 if it is new. */
+    public static final int SAME_SPREAD = -1;
+
     public static Release read(Decoder in) {
         return new Release(in.string(), in.string(), in.below(MAX_SPREAD + 1));
     }

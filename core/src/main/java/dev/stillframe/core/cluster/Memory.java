@@ -57,6 +57,7 @@ public final class Memory {
     private final long[] held = new long[Holder.values().length];
     private long heldBytes;
     private long roomBytes;
+    private long codeBytes;
 
     public Memory(Settings settings) {
         besideStateBytes = settings.heapBytes() - standingBytes(settings);
@@ -84,6 +85,11 @@ public final class Memory {
 
     public void stateTakes(long bytes) {
         roomBytes = besideStateBytes - bytes;
+    }
+
+    /** The applications that are loaded come before calls, as the state does. */
+    public void codeTakes(long bytes) {
+        codeBytes = bytes;
     }
 
     /** Records all that a holder has now. */
@@ -147,6 +153,6 @@ public final class Memory {
     }
 
     private long partOfRoom(int percent, long leastBytes) {
-        return Math.max(leastBytes, roomBytes / 100 * percent);
+        return Math.max(leastBytes, (roomBytes - codeBytes) / 100 * percent);
     }
 }

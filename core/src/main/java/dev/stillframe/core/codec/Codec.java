@@ -165,7 +165,7 @@ public abstract class Codec extends Part {
 
     /** Why bytes written by another version of the type would be unreadable or misread. Empty if they are fine. */
     public final List<String> cannotRead(Codec writer) {
-        return Comparison.of(this, writer);
+        return Comparison.of(this, writer).reasons();
     }
 
     /** Writes the JSON Schema of the type's values other than null. Records are referred to, and put in {@code named}. */

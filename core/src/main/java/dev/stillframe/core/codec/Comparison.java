@@ -7,13 +7,17 @@ import java.util.Set;
 
 /** Collects the reasons why one version of a type cannot read what another wrote. */
 final class Comparison {
+    /** A record to which the reader has added fields. */
+    record Change(String path, RecordCodec reader, RecordCodec writer, List<Component> added) {}
+
+    private final List<Change> changes = new ArrayList<>();
     private final List<String> reasons = new ArrayList<>();
     private final Set<List<Codec>> compared = new HashSet<>();
 
-    static List<String> of(Codec reader, Codec writer) {
+    static Comparison of(Codec reader, Codec writer) {
         Comparison comparison = new Comparison();
         comparison.check(reader, writer, reader.type.getSimpleName());
-        return comparison.reasons();
+        return comparison;
     }
 
     void check(Codec reader, Codec writer, String path) {
@@ -32,6 +36,14 @@ final class Comparison {
 
     void report(String path, String reason) {
         reasons.add(path + ": " + reason);
+    }
+
+    void note(Change change) {
+        changes.add(change);
+    }
+
+    List<Change> changes() {
+        return changes;
     }
 
     List<String> reasons() {

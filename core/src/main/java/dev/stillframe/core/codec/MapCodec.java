@@ -24,8 +24,8 @@ final class MapCodec extends Codec {
 
     private final SetCodec keys;
     private final ListCodec values;
-    private final Codec key;
-    private final Codec value;
+    final Codec key;
+    final Codec value;
 
     MapCodec(SetCodec keys, ListCodec values) {
         super(Map.class, "Map<" + keys.members.item.kind + ", " + values.item.kind + ">");

@@ -295,6 +295,13 @@ final class RecordCodec extends Codec {
                 comparison.check(field.codec(), before.codec(), path + "." + field.name());
             }
         }
+        if (!added.isEmpty()) {
+            comparison.note(new Comparison.Change(
+                    path,
+                    this,
+                    (RecordCodec) writer,
+                    added.stream().map(byName::get).toList()));
+        }
         List<String> removed = written.keySet().stream()
                 .filter(name -> !byName.containsKey(name))
                 .sorted()

@@ -16,14 +16,17 @@ import org.jspecify.annotations.Nullable;
 /** One group's half of a deployment: storing a jar, or making it the release that the group runs. */
 final class DeployJob implements Job {
     private final Leading leading;
+    private final Rereads rereads;
     private final Ticket ticket;
     private final Release release;
     private final boolean activating;
     private byte @Nullable [] jar;
+    private boolean reviewed;
 
     /** With a jar it installs, and without one it activates. */
-    DeployJob(Leading leading, Ticket ticket, Release release, byte @Nullable [] jar) {
+    DeployJob(Leading leading, Rereads rereads, Ticket ticket, Release release, byte @Nullable [] jar) {
         this.leading = leading;
+        this.rereads = rereads;
         this.ticket = ticket;
         this.release = release;
         this.activating = jar == null;
@@ -46,13 +49,20 @@ final class DeployJob implements Job {
                     ticket,
                     new Failure(
                             Code.UNAVAILABLE,
-                            Topology.groupName(leading.node().group()) + " could not load " + release.application()));
+                            Topology.groupName(leading.node().group())
+                                    + (rereads.isReading(release)
+                                            ? " is still trying the stored rows of " + release.application()
+                                                    + " with this jar; deploy it again to get the verdict"
+                                            : " could not load " + release.application())));
             return true;
         }
         if (placement == null || cut.stamp() <= ticket.forward().after()) {
             return false;
         }
-        List<String> obstacles = Review.obstacles(cut.run().catalog(), cut.run().state(), placement, activating);
+        List<String> obstacles = obstacles(cut, placement);
+        if (obstacles == null) {
+            return false;
+        }
         if (!obstacles.isEmpty()) {
             cut.refuse(
                     ticket,
@@ -66,6 +76,24 @@ final class DeployJob implements Job {
         }
         cut.reply(ticket, new Answer(new byte[0]));
         return true;
+    }
+
+    /** Null while the stored rows and messages are being read. */
+    private @Nullable List<String> obstacles(Cut cut, Placement placement) {
+        if (!reviewed) {
+            List<String> obstacles = Review.obstacles(
+                    cut.run().catalog(),
+                    cut.run().state(),
+                    placement,
+                    activating,
+                    leading.node().settings());
+            if (activating || !obstacles.isEmpty()) {
+                return obstacles;
+            }
+            reviewed = true;
+        }
+        return rereads.obstacles(
+                leading.ledger().tip().state(), cut.run().catalog().placementOf(release.application()), placement);
     }
 
     private void activate(Cut cut, Placement placement) {

@@ -52,6 +52,7 @@ public final class Proposer {
     private final Ledger ledger;
     private final Raft raft;
     private final Leading leading;
+    private final Rereads rereads;
     private final Hold hold;
     private final ServiceJobs worker;
     private final Turnstile turnstile = new Turnstile();
@@ -97,6 +98,7 @@ public final class Proposer {
         this.worker = parts.worker();
         Seals seals = new Seals(node, horizon, ledger.certified().stamp());
         this.hold = seals.hold();
+        this.rereads = new Rereads(node);
         this.leading = new Leading(
                 node,
                 raft.term(),
@@ -152,8 +154,8 @@ public final class Proposer {
     private Job jobFor(Ticket ticket) {
         return switch (ticket.forward().command()) {
             case Command.Call call -> new CallJob(leading, ticket, call);
-            case Command.Install install -> new DeployJob(leading, ticket, install.release(), install.jar());
-            case Command.Activate activate -> new DeployJob(leading, ticket, activate.release(), null);
+            case Command.Install install -> new DeployJob(leading, rereads, ticket, install.release(), install.jar());
+            case Command.Activate activate -> new DeployJob(leading, rereads, ticket, activate.release(), null);
             case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
             case Command.Messages messages -> mail.jobFor(ticket, messages.triage());
             case Command.Barrier _ ->

@@ -7,6 +7,7 @@ import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.catalog.PastReleases;
 import dev.stillframe.core.catalog.Placement;
 import dev.stillframe.core.catalog.Shard;
+import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.FailedMessage;
@@ -41,11 +42,12 @@ final class Review {
      * Rows and messages are judged only before activation. The old code may have made more since, but by then other
      * groups have gone ahead.
      */
-    static List<String> obstacles(Catalog catalog, Rows state, Placement next, boolean activating) {
+    static List<String> obstacles(Catalog catalog, Rows state, Placement next, boolean activating, Settings settings) {
         var review = new Review(catalog, state, next);
         review.checkCode();
         review.checkLeftovers();
         if (review.obstacles.isEmpty() && !activating) {
+            review.checkMemory(settings.heapBytes() / 3);
             review.checkRows();
             review.checkMessages();
         }
@@ -65,6 +67,22 @@ final class Review {
                         .forEach(name -> obstacles.add("application "
                                 + other.release().application() + " already has a service named " + name));
             }
+        }
+    }
+
+    /** One application is bounded by its initializers' budget, and several by this. An upgrade of about the same size always passes. */
+    private void checkMemory(long mostBytes) {
+        long others = catalog.placements().stream()
+                .filter(other -> other != deployed)
+                .mapToLong(other -> other.program().bytes())
+                .sum();
+        long own = next.program().bytes();
+        if (others > 0
+                && others + own > mostBytes
+                && (deployed == null || own > 2 * deployed.program().bytes())) {
+            obstacles.add("its classes and constants may take " + (own >> 20) + " MiB beside the other applications' "
+                    + (others >> 20) + " MiB, and a node has room for " + (mostBytes >> 20)
+                    + " MiB; keep large data in a Table, or give the nodes more heap");
         }
     }
 

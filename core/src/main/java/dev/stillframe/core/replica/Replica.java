@@ -150,7 +150,8 @@ public final class Replica {
 
     /** Checks a jar, and installs or upgrades it in every group. */
     public void deploy(byte[] jar, int spread, Consumer<Response> done) {
-        new Deployer(node, protocols.submissions, protocols.tokens).deploy(jar, spread, done);
+        new Deployer(node, protocols.submissions, protocols.tokens)
+                .deploy(jar, spread, replication.catalogs::spreadOf, done);
     }
 
     /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */

@@ -105,6 +105,8 @@ final class Statuses {
                 "quarantined_calls", (long) protocols.serviceJobs.quarantine().size());
         gauges.put("snapshot_bytes", ledger.retainedBytes());
         gauges.put("idempotency_bytes", ledger.tip().header().tally().keyBytes());
+        gauges.put("loaded_releases", replication.catalogs.loadedCount());
+        gauges.put("loaded_release_bytes", replication.catalogs.loadedBytes());
         gauges.put("call_bytes", node.memory().heldBytes());
         gauges.put("call_room_bytes", node.memory().largeBytes());
         gauges.put("log_entries", replication.raft.lastIndex() - replication.raft.firstIndex() + 1);

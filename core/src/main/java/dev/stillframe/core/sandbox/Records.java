@@ -2,6 +2,7 @@ package dev.stillframe.core.sandbox;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
@@ -43,6 +44,24 @@ final class Records {
                 .anyMatch(annotation -> annotation.desc.equals("L" + Bytecode.API + "ShardKey;"));
         List<AbstractInsnNode> work = work(method);
         return marked && !(work.size() == 2 && work.getFirst().getOpcode() == Opcodes.GETFIELD);
+    }
+
+    /** Whether a record's canonical constructor does more than keep its arguments, call its parent's and return. */
+    static boolean hasOwnConstructor(ClassNode type) {
+        if (type.recordComponents == null) {
+            return false;
+        }
+        String canonical = type.recordComponents.stream()
+                .map(component -> component.descriptor)
+                .collect(Collectors.joining("", "(", ")V"));
+        return type.methods.stream()
+                        .filter(method -> method.name.equals("<init>") && method.desc.equals(canonical))
+                        .flatMap(method -> work(method).stream())
+                        .map(AbstractInsnNode::getOpcode)
+                        .filter(opcode ->
+                                opcode != Opcodes.PUTFIELD && (opcode < Opcodes.ILOAD || opcode > Opcodes.ALOAD))
+                        .count()
+                > 2;
     }
 
     static void rewrite(ClassNode type) {

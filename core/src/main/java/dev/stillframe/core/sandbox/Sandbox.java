@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.ClassNode;
 
@@ -23,14 +25,22 @@ public final class Sandbox {
         }
     };
 
+    /** What the JVM keeps for a class, with the codecs that are generated for it, against the size of its file. */
+    private static final int LOADED_BYTES_PER_BYTE = 8;
+
     private static final String METERED = Bytecode.javaName(Bytecode.GUEST) + "Metered";
 
     private final SandboxLoader loader;
     private final List<Link> links;
     private final List<Class<?>> classes = new ArrayList<>();
     private final Class<?> application;
+    private final Set<String> constructing;
+    private final long codeBytes;
 
-    private Sandbox(SandboxLoader loader, Classes reached, List<Link> links) throws ReflectiveOperationException {
+    private Sandbox(SandboxLoader loader, Classes reached, List<Link> links, Set<String> constructing)
+            throws ReflectiveOperationException {
+        this.constructing = constructing;
+        this.codeBytes = loader.fileBytes() * LOADED_BYTES_PER_BYTE;
         this.loader = loader;
         this.links = links;
         for (ClassNode type : reached.all()) {
@@ -52,13 +62,18 @@ public final class Sandbox {
         if (reached == null || problems.any()) {
             return null;
         }
+        Set<String> constructing = reached.all().stream()
+                .filter(Records::hasOwnConstructor)
+                .map(type -> Bytecode.javaName(type.name))
+                .collect(Collectors.toUnmodifiableSet());
         var rewriter = new Rewriter(reached, problems);
         Map<String, byte[]> rewritten = rewriter.rewrite();
         if (problems.any()) {
             return null;
         }
         try {
-            return new Sandbox(new SandboxLoader(rewritten, enclosing(reached, files)), reached, rewriter.links());
+            return new Sandbox(
+                    new SandboxLoader(rewritten, enclosing(reached, files)), reached, rewriter.links(), constructing);
         } catch (ReflectiveOperationException | LinkageError e) {
             problems.add("the jar", "cannot be loaded: " + e);
             return null;
@@ -79,6 +94,16 @@ public final class Sandbox {
     /** The class marked {@code @Application}. */
     public Class<?> application() {
         return application;
+    }
+
+    /** Whether a record's canonical constructor does more than keep its arguments. */
+    public boolean hasOwnConstructor(Class<?> record) {
+        return !isServiceCode(record) || constructing.contains(record.getName());
+    }
+
+    /** An estimate of the memory that the classes take. */
+    public long codeBytes() {
+        return codeBytes;
     }
 
     public List<Link> links() {

@@ -22,6 +22,11 @@ final class SandboxLoader extends ClassLoader {
         setDefaultAssertionStatus(true);
     }
 
+    /** The size of the classes that are still to be loaded. */
+    long fileBytes() {
+        return rewritten.values().stream().mapToLong(file -> file.length).sum();
+    }
+
     Class<?> define(byte[] file) {
         return defineClass(null, file, 0, file.length);
     }

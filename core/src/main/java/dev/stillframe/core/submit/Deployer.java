@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,16 +37,21 @@ public final class Deployer {
 
     private record Checked(@Nullable Release release, String problem) {}
 
-    public void deploy(byte[] jar, int spread, Consumer<Response> done) {
-        if (spread < 1 || spread > Release.MAX_SPREAD) {
+    public void deploy(byte[] jar, int spread, ToIntFunction<String> spreadOf, Consumer<Response> done) {
+        boolean same = spread == Release.SAME_SPREAD;
+        if (!same && (spread < 1 || spread > Release.MAX_SPREAD)) {
             done.accept(new Failure(Code.BAD_REQUEST, "the spread must be from 1 to " + Release.MAX_SPREAD));
             return;
         }
-        node.host().bulkWorker().submit(() -> check(jar, spread), checked -> {
+        node.host().bulkWorker().submit(() -> check(jar, same ? 1 : spread), checked -> {
             node.timers().refresh();
             Release release = checked.release();
             if (release == null) {
                 done.accept(new Failure(Code.BAD_REQUEST, checked.problem()));
+                return;
+            }
+            if (same && spreadOf.applyAsInt(release.application()) > 1) {
+                deploy(jar, spreadOf.applyAsInt(release.application()), spreadOf, done);
                 return;
             }
             everywhere(new Command.Install(release, jar), 0, (failures, installed) -> {

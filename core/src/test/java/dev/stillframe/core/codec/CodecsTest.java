@@ -99,4 +99,12 @@ class CodecsTest {
                 .contains("{'oneOf':[{'$ref':'Circle'},{'$ref':'Dot'},{'$ref':'Group'}]}")
                 .containsOnlyOnce("'Group':{'type':'object','properties':{'type':{'const':'Group'}");
     }
+
+    @Test
+    void everyNanIsStoredAlikeButInABlockOfVersion1() throws UnsupportedTypeException {
+        Codec codec = new Codecs().of(Double.class);
+        double negative = Double.longBitsToDouble(0xFFF8_0000_0000_0000L);
+        assertThat(codec.toBytes(negative)).isEqualTo(codec.toBytes(Double.NaN));
+        assertThat(Version1.replay(() -> codec.toBytes(negative))).containsExactly(4, 0, 0xF8, 0xFF);
+    }
 }

@@ -41,6 +41,13 @@ class DeterminismTest {
             assertions | GOLD
             messages   | [/ by zero, a value has another type, a value is null, an index is outside its array]
             maths      | true
+            overflows  | [integer overflow, long overflow]
+            summary    | IntSummaryStatistics{count=2, sum=3, min=1, average=1.500000, max=2} DoubleSummaryStatistics{count=1, sum=0.500000, min=0.500000, average=0.500000, max=0.500000}
+            conflict   | Text '2026-03-01 Mon 7 4' could not be parsed: Conflict found: the fields of the date or time disagree null 0
+            half_nan   | 32256
+            cases      | οδος σ i̇ true
+            classes    | java.util.LinkedHashMap ArrayList
+            crowded    | 200 3 false
             """, quoteCharacter = '"')
     void idiomsThatWouldDivergeHaveOneAnswer(String method, String answer) {
         assertThat(platform.run(method, null)).isEqualTo(answer);

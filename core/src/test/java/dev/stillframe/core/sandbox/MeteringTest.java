@@ -69,10 +69,32 @@ class MeteringTest {
             STEPS      var numbers = new int[100_000]; for (int i = 0; i < 1_000; i++) Arrays.sort(numbers);
             STEPS      Object dag = 0; for (int i = 0; i < 60; i++) dag = List.of(dag, dag); new HashSet<>().add(dag);
             STEPS      Object dag = 0; for (int i = 0; i < 60; i++) dag = new Pair(dag, dag); dag.equals(0);
+            STEPS      "Σ".repeat(200_000).toLowerCase();
+            STEPS      ("AΣ" + "1".repeat(200_000)).toLowerCase(Locale.US);
+            STEPS      "İ".repeat(500_000).toLowerCase();
+            STEPS      String.format("%S", "ß".repeat(500_000));
+            STEPS      java.util.regex.Pattern.compile("a".repeat(100_000));
+            STEPS      "a".repeat(1_000_000).lastIndexOf("b" + "a".repeat(200));
+            ALLOCATION "中".repeat(20_000_000).chars().boxed().toList();
+            ALLOCATION "a\\n".repeat(10_000_000).lines().toList();
+            ALLOCATION LocalDate.EPOCH.datesUntil(LocalDate.of(9999, 12, 31)).collect(Collectors.groupingBy(d -> d));
+            ALLOCATION LongStream.range(0, 3_000_000).distinct().count();
+            STEPS      var s = IntStream.range(0, 100_000); for (int i = 0; i < 200; i++) s = s.filter(x -> x >= 0); s.sum();
+            STEPS      var s = Stream.of(1); for (int i = 0; i < 100_000; i++) s = Stream.concat(s, Stream.of(1));
+            STEPS      var l = many(); for (var i = l.iterator(); i.hasNext(); ) { i.next(); i.remove(); }
+            STEPS      var l = many(); while (!l.isEmpty()) l.subList(0, 1).clear();
+            STEPS      var l = many(); for (int i = 0; i < 10_000; i++) l.reversed().add(i);
+            STEPS      for (var i = new ArrayDeque<>(many()).iterator(); i.hasNext(); ) if (i.next() % 2 == 0) i.remove();
+            STEPS      new HashSet<>(many()).retainAll(many().subList(1, 100_000));
+            STEPS      var set = new TreeSet<>(many()); for (int i = 0; i < 1_000; i++) set.headSet(199_999).size();
+            STEPS      var set = new HashSet<Pair>(); for (int i = 0; i < 40_000; i++) set.add(new Pair(new Object(), 0));
+            STEPS      many().stream().collect(Collectors.groupingBy(i -> Map.entry(i, i)));
+            STEPS      BigInteger.valueOf(3).pow(80_000).gcd(BigInteger.valueOf(7).pow(40_000));
             """;
 
     private static final String HELPERS = """
             record Pair(Object left, Object right) {}
+            static List<Integer> many() { return IntStream.range(0, 200_000).boxed().collect(Collectors.toList()); }
             static int forever(int n) { return forever(n + 1) + 1; }
             static int twice(int n) { return n == 0 ? 1 : twice(n - 1) + twice(n - 1); }
             """;
@@ -94,6 +116,25 @@ class MeteringTest {
                     assertThat(left.exceeded() == Allowance.Exceeded.STACK || left.steps() == 0 || left.bytes() == 0)
                             .isTrue();
                 }));
+    }
+
+    @Test
+    void largeButLinearWorkFitsTheBudget() throws InvalidApplication {
+        FakeContext platform = FakeContext.of(HELPERS + """
+                public static int work(Read cx) {
+                    var tree = new TreeSet<>(many().subList(0, 50_000));
+                    var sorted = new TreeMap<>(Map.of(1, 1));
+                    tree.forEach(i -> sorted.put(i, i));
+                    var grid = new HashSet<Pair>();
+                    var stack = new ArrayList<>(tree);
+                    for (int i = 0; i < tree.size() && i < sorted.size() && i < sorted.values().size(); i++) {
+                        grid.add(new Pair(i / 200, i % 200));
+                        stack.remove(stack.size() - 1);
+                    }
+                    return grid.size() + "ΟΔΥΣΣΕΥΣ ".repeat(2_000).toLowerCase().length();
+                }
+                """);
+        assertThat(platform.run("work", null)).isEqualTo(68_000);
     }
 
     @Test

@@ -73,7 +73,7 @@ public final class AdminRoutes {
     }
 
     private Route deploy(HttpRequest head) {
-        int spread = (int) parameter(head, "spread", 1, Release.MAX_SPREAD);
+        int spread = (int) parameter(head, "spread", 1, Release.MAX_SPREAD, Release.SAME_SPREAD);
         return new Route(
                 Limits.MAX_JAR_BYTES,
                 (Limits.MAX_JAR_BYTES >> 20) + " MiB for a jar",

@@ -28,10 +28,14 @@ final class Heads {
 
     /** A missing parameter has its least value. */
     static long parameter(HttpRequest head, String name, long min, long max) {
+        return parameter(head, name, min, max, min);
+    }
+
+    static long parameter(HttpRequest head, String name, long min, long max, long ifAbsent) {
         try {
             List<String> values =
                     new QueryStringDecoder(head.uri()).parameters().get(name);
-            return values == null ? min : number(name, values.getLast(), min, max);
+            return values == null ? ifAbsent : number(name, values.getLast(), min, max);
         } catch (IllegalArgumentException _) {
             throw new Refusal(Code.BAD_REQUEST, "the query has a malformed percent escape");
         }

@@ -1,0 +1,94 @@
+package dev.stillframe.core.codec;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Comparison} of two versions of a type cannot see: constructors, and the data of earlier versions. */
+public final class Evolution {
+    private final Predicate<Class<?>> hasOwnConstructor;
+
+    /** @param hasOwnConstructor whether a record's constructor does more than keep its arguments */
+    public Evolution(Predicate<Class<?>> hasOwnConstructor) {
+        this.hasOwnConstructor = hasOwnConstructor;
+    }
+
+    /**
+     * Whether a reader could fail on bytes that another version reads, although their comparison found nothing. It may
+     * run a constructor, or read a field that the other skips, in which a still older version left other constants.
+     */
+    public boolean mayRefuse(Codec reader, Codec other) {
+        return holds(reader, this::runsConstructor)
+                || Comparison.of(reader, other).changes().stream()
+                        .flatMap(change -> change.added().stream())
+                        .anyMatch(field -> holds(field.codec(), Evolution::canBeMisread));
+    }
+
+    public boolean mayRefuse(KeyCodec reader) {
+        return holds(reader.value, this::runsConstructor);
+    }
+
+    /**
+     * Tries each record that has new fields on what the writer would make of it. This runs constructors, and what the
+     * writer has really stored is no guide: it goes on writing until it is replaced.
+     */
+    public List<String> missingFields(Codec reader, Codec writer) {
+        return Comparison.of(reader, writer).changes().stream()
+                .filter(change -> runsConstructor(change.reader()))
+                .flatMap(change -> Stream.ofNullable(whyRequired(change)))
+                .toList();
+    }
+
+    /** A constructor may refuse an example for other reasons, so only a refusal that the new fields cure counts. */
+    private static @Nullable String whyRequired(Comparison.Change change) {
+        for (int flavour = 0; flavour < Examples.FLAVOURS; flavour++) {
+            @Nullable Object[] components = Examples.components(change.reader(), flavour);
+            if (refusal(change.reader(), components) != null) {
+                continue;
+            }
+            change.added().forEach(field -> components[field.index()] = field.absent());
+            Throwable refusal = refusal(change.reader(), components);
+            if (refusal != null && Examples.of(change.writer(), flavour) != null) {
+                return change.path() + ": its constructor refuses a value without "
+                        + change.added().stream().map(Component::name).toList() + " ("
+                        + refusal.getClass().getSimpleName()
+                        + "), but the other version's values have zero, null or empty there; accept that";
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable Throwable refusal(RecordCodec record, @Nullable Object[] components) {
+        try {
+            record.access.make(components);
+            return null;
+        } catch (RuntimeException | AssertionError e) {
+            return e;
+        }
+    }
+
+    private boolean runsConstructor(Codec codec) {
+        return codec instanceof RecordCodec && hasOwnConstructor.test(codec.type);
+    }
+
+    /** A tag stands for a field's name and kind, and these kinds leave out constants, subtypes and members' fields. */
+    private static boolean canBeMisread(Codec codec) {
+        return codec instanceof EnumCodec || codec instanceof SealedCodec || codec instanceof SetCodec;
+    }
+
+    private static boolean holds(Codec root, Predicate<Codec> test) {
+        Set<Codec> seen = new HashSet<>(List.of(root));
+        for (var next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
+            Codec codec = next.removeFirst();
+            if (test.test(codec)) {
+                return true;
+            }
+            codec.parts().stream().filter(seen::add).forEach(next::add);
+        }
+        return false;
+    }
+}
