@@ -59,6 +59,8 @@ public final class BlockRun {
     /** A {@link Draft} for format 1, whose root depends on the order of the writes, and otherwise an {@link Overlay}. */
     private final WritableRows draft;
 
+    private final Receipts receipts;
+    private final boolean hasOldReceipts;
     private final WritableRows recorded = new RecordedRows();
     private final List<Item> items = new ArrayList<>();
     private final Encoder shown = new Encoder();
@@ -66,7 +68,7 @@ public final class BlockRun {
     private int[] checks = new int[16];
     private @Nullable Leap oldestLeap;
     private Regime regime;
-    private long keyBytes;
+
     private long ids;
     private int updates;
     private long addedBytes;
@@ -86,7 +88,8 @@ public final class BlockRun {
         this.draft = opening.format() == 1 ? base.edit(roomy) : new Overlay(base);
         this.regime = previous.header().regime();
         this.oldestLeap = Leap.oldest(draft);
-        this.keyBytes = before.keyBytes();
+        this.receipts = new Receipts(draft, height(), runningMicros, before.keyBytes());
+        this.hasOldReceipts = opening.format() == 1 || OldReceipts.areLeft(base);
         this.ids = before.ids();
     }
 
@@ -155,7 +158,16 @@ public final class BlockRun {
     }
 
     public long keyBytes() {
-        return keyBytes;
+        return receipts.keyBytes();
+    }
+
+    /** The receipt of an earlier copy of an update. {@code view} is of the previous height. */
+    public @Nullable Receipt findReceipt(ReceiptIndex index, ReceiptIndex.View view, String shard, Identity identity) {
+        Shelf shelf = Shelf.of(shard, identity);
+        ReceiptId id = ReceiptId.of(identity);
+        Receipt receipt = receipts.findGathered(shelf, id);
+        receipt = receipt != null ? receipt : index.find(view, shelf, id);
+        return receipt == null && hasOldReceipts ? OldReceipts.find(base, settings.group(), shard, identity) : receipt;
     }
 
     /** About the most that its updates have added to the state so far: rows, messages and receipts. */
@@ -188,6 +200,10 @@ public final class BlockRun {
         switch (item) {
             case Item.Update _ -> throw new IllegalArgumentException("an update is committed with its run");
             case Item.RaiseIds raise -> ids = Math.max(ids, raise.ids());
+            case Item.Adopt adopt -> {
+                receipts.adopt(adopt.shard(), adopt.bundle());
+                addedBytes += adopt.bundle().length;
+            }
             case Item.Enter enter -> regime = enter.regime();
             case Item.Prune prune -> prune.channel().prune(draft, prune.upTo());
             case Item.Install install -> {
@@ -234,8 +250,11 @@ public final class BlockRun {
             result = new Failure(Code.SERVICE_ERROR, "the update did not run as it did on the leader");
         }
         switch (item) {
-            case Item.Call call ->
-                keyBytes += receiptOf(call, result).store(draft, call.shard(), call.identity(), runningMicros, updates);
+            case Item.Call call
+            when opening.format() == 1 ->
+                receipts.count(OldReceipts.store(
+                        draft, receiptOf(call, result), call.shard(), call.identity(), runningMicros, updates));
+            case Item.Call call -> receipts.add(call.shard(), call.identity(), receiptOf(call, result));
             case Item.Delivery delivery -> acknowledge(delivery.message(), result, sent);
         }
         items.add(item);
@@ -251,7 +270,13 @@ public final class BlockRun {
     public Receipt receiptOf(Item.Call call, Result result) {
         Identity.Key key = call.identity() instanceof Identity.Key given ? given : new Identity.Key("", 0, 0);
         return new Receipt(
-                key.typed(), key.understood(), height(), stamp, call.inputs().reads(), result);
+                key.typed(),
+                key.understood(),
+                settings.group(),
+                height(),
+                stamp,
+                call.inputs().reads(),
+                result);
     }
 
     /** Ends the block. */
@@ -303,11 +328,17 @@ public final class BlockRun {
     }
 
     private Tally close(long wallMicros) {
-        keyBytes -= Receipt.forget(draft, expiredUpTo(), runningMicros - opening.keyLifeMicros());
+        if (hasOldReceipts) {
+            receipts.count(-OldReceipts.forget(draft, expiredUpTo(), runningMicros - opening.keyLifeMicros()));
+        }
+        if (opening.format() > 1) {
+            receipts.sweep(previous.header().tally().runningMicros(), expiredUpTo(), opening.keyLifeMicros());
+            receipts.storeGathered();
+        }
         if (oldestLeap != null && oldestLeap.untilRunningMicros() <= runningMicros) {
             oldestLeap.forget(draft);
         }
-        return new Tally(wallMicros, runningMicros, keyBytes, ids);
+        return new Tally(wallMicros, runningMicros, receipts.keyBytes(), ids);
     }
 
     private final class RecordedRows implements WritableRows {

@@ -81,8 +81,11 @@ public sealed interface Item {
     /** Changes the regime, from this block on. */
     record Enter(Regime regime) implements Item {}
 
+    /** Stores the value of a row of a moved shard's keyed {@link Shelf}. It serves retries from the next block on. */
+    record Adopt(String shard, byte[] bundle) implements Item {}
+
     static Item read(Decoder in) {
-        return switch (in.below(12)) {
+        return switch (in.below(13)) {
             case 0 -> new Call(in.string(), in.string(), in.bytes(), in.string(), Identity.read(in), Inputs.read(in));
             case 1 -> new Delivery(Message.read(in), Inputs.read(in));
             case 2 -> new Prune(Channel.read(in), in.varint());
@@ -94,6 +97,7 @@ public sealed interface Item {
             case 9 -> new Write(in.bytes(), in.optionalBytes());
             case 10 -> new RaiseIds(in.varint());
             case 11 -> new Enter(Regime.read(in));
+            case 12 -> new Adopt(in.string(), in.bytes());
             default -> new Purge(in.i64(), in.below(Integer.MAX_VALUE));
         };
     }
@@ -120,6 +124,7 @@ public sealed interface Item {
             case Write write -> out.u8(9).bytes(write.key()).optionalBytes(write.value());
             case RaiseIds raise -> out.u8(10).varint(raise.ids());
             case Enter enter -> enter.regime().write(out.u8(11));
+            case Adopt adopt -> out.u8(12).string(adopt.shard()).bytes(adopt.bundle());
             case Purge purge -> out.u8(8).i64(purge.prefix()).varint(purge.rows());
         }
         if (item instanceof Update update) {

@@ -1,101 +1,28 @@
 package dev.stillframe.core.block;
 
 import dev.stillframe.core.call.Result;
-import dev.stillframe.core.ledger.StateKeys;
-import dev.stillframe.core.state.Entry;
-import dev.stillframe.core.state.Rows;
-import dev.stillframe.core.state.WritableRows;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The reply to a client's update, as the state keeps it for a retry.
  *
+ * @param group where it ran, though its shard may have moved since
  * @param result its JSON, or what the service threw
  */
 public record Receipt(
         long typed,
         long understood,
+        int group,
         long height,
         long stamp,
         @Nullable ReadFrame reads,
         Result result) {
-    /** The most receipts of each kind that one block forgets. */
-    private static final int MOST_FORGOTTEN = 4096;
-
-    private static final byte[] FIRST_ATTEMPT =
-            StateKeys.Space.ATTEMPT_RECEIPTS.key().toBytes();
-    private static final byte[] FIRST_EXPIRY =
-            StateKeys.Space.KEY_EXPIRIES.key().toBytes();
-
-    public static @Nullable Receipt find(Rows state, String shard, Identity identity) {
-        byte[] row = state.get(keyOf(shard, identity));
-        if (row == null) {
-            return null;
-        }
-        Decoder in = new Decoder(row);
-        return new Receipt(in.i64(), in.i64(), in.varint(), in.i64(), ReadFrame.readOptional(in), Result.read(in));
+    /** Only half of each hash is kept. They catch a client's mistakes, and no promise rests on them. */
+    public boolean wasTypedAs(long hash) {
+        return (int) typed == (int) hash;
     }
 
-    /** Stores this receipt, and returns by how much the idempotency keys grew. */
-    long store(WritableRows state, String shard, Identity identity, long runningMicros, int index) {
-        Encoder row = new Encoder().i64(typed).i64(understood).varint(height).i64(stamp);
-        ReadFrame.writeOptional(reads, row);
-        Result.write(result, row);
-        byte[] key = keyOf(shard, identity);
-        state.put(key, row.toBytes());
-        if (identity instanceof Identity.Attempt) {
-            return 0;
-        }
-        byte[] expiry = StateKeys.Space.KEY_EXPIRIES
-                .key()
-                .i64(runningMicros)
-                .varint(index)
-                .toBytes();
-        long bytes = expiry.length + 2L * key.length + row.size();
-        state.put(expiry, new Encoder().varint(bytes).bytes(key).toBytes());
-        return bytes;
-    }
-
-    /** Forgets expired receipts, and returns by how much the idempotency keys shrank. */
-    static long forget(WritableRows state, long attemptsBefore, long keysBeforeMicros) {
-        for (Entry row : state.scan(
-                FIRST_ATTEMPT,
-                StateKeys.Space.ATTEMPT_RECEIPTS.key().i64(attemptsBefore).toBytes(),
-                MOST_FORGOTTEN,
-                1 << 20,
-                false)) {
-            state.delete(row.key());
-        }
-        if (keysBeforeMicros <= 0) {
-            return 0;
-        }
-        long freed = 0;
-        for (Entry row : state.scan(
-                FIRST_EXPIRY,
-                StateKeys.Space.KEY_EXPIRIES.key().i64(keysBeforeMicros).toBytes(),
-                MOST_FORGOTTEN,
-                Long.MAX_VALUE,
-                false)) {
-            Decoder in = new Decoder(row.value());
-            freed += in.varint();
-            state.delete(in.bytes());
-            state.delete(row.key());
-        }
-        return freed;
-    }
-
-    private static byte[] keyOf(String shard, Identity identity) {
-        return switch (identity) {
-            case Identity.Key key ->
-                StateKeys.Space.KEYED_RECEIPTS
-                        .key()
-                        .string(shard)
-                        .string(key.key())
-                        .toBytes();
-            case Identity.Attempt attempt ->
-                attempt.writeTo(StateKeys.Space.ATTEMPT_RECEIPTS.key()).toBytes();
-        };
+    public boolean wasUnderstoodAs(long hash) {
+        return (int) understood == (int) hash;
     }
 }

@@ -18,7 +18,7 @@ public enum Limit {
     STATE_HEAP_PERCENT(50, "the share of the heap for state, past which updates that grow it are refused"),
     VALUE_BYTES(2 << 20, "the argument or result of one call, or one stored row"),
     IDEMPOTENCY_MS(600_000, "how long an idempotency key is kept"),
-    IDEMPOTENCY_HEAP_PERCENT(10, "the share of the heap for idempotency keys"),
+    IDEMPOTENCY_HEAP_PERCENT(30, "the share of the heap for idempotency keys"),
     STEPS(20_000_000, "counted steps of service code in one request"),
     ALLOCATION_BYTES(64 << 20, "counted allocation of service code in one request"),
     UPDATE_CPU_MS(1_000, "processor time for one run of an update"),

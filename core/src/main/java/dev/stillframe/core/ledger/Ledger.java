@@ -55,6 +55,16 @@ public final class Ledger {
         return applied.state();
     }
 
+    /** The newest certified height whose state costs nothing, if the window has one. */
+    public @Nullable AppliedBlock certifiedWithState() {
+        for (int i = indexOf(certified.height()); i >= 0; i--) {
+            if (blocks.get(i).hasState()) {
+                return blocks.get(i);
+            }
+        }
+        return null;
+    }
+
     public long unappliedHeights() {
         return tip().height() - applied.height();
     }

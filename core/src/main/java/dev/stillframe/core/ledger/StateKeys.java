@@ -37,7 +37,9 @@ public final class StateKeys {
         FAILED_TOTALS,
         TIMERS,
         TIMER_IDS,
-        MOVES;
+        MOVES,
+        KEYED_BUNDLES,
+        ATTEMPT_BUNDLES;
 
         /** The start of a key in this space. */
         public Encoder key() {
@@ -52,6 +54,8 @@ public final class StateKeys {
             Space.CHANNELS,
             Space.OUTGOING,
             Space.RECEIVED,
+            Space.KEYED_BUNDLES,
+            Space.ATTEMPT_BUNDLES,
             Space.LEAPS,
             Space.FAILED,
             Space.FAILED_TOTALS,

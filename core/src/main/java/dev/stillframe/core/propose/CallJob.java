@@ -101,8 +101,7 @@ final class CallJob implements Job {
 
     private @Nullable Receipt findReceipt(Cut cut) {
         String key = request.idempotencyKey();
-        return Receipt.find(
-                cut.run().state(), request.service(), key == null ? ticket.attempt() : new Identity.Key(key, 0, 0));
+        return cut.findReceipt(request.service(), key == null ? ticket.attempt() : new Identity.Key(key, 0, 0));
     }
 
     private Task.Maker makerOf(Parsed call) {
@@ -111,12 +110,12 @@ final class CallJob implements Job {
 
     private boolean replay(Cut cut, Receipt receipt) throws Refusal {
         // An upgrade may change how one text is understood, and a client may type one value in several ways.
-        if (request.idempotencyKey() != null && receipt.typed() != Parsed.typedHash(request)) {
+        if (request.idempotencyKey() != null && !receipt.wasTypedAs(Parsed.typedHash(request))) {
             Parsed call = parse(cut);
             if (call == null) {
                 return false;
             }
-            if (receipt.understood() != call.understood()) {
+            if (!receipt.wasUnderstoodAs(call.understood())) {
                 throw new Refusal(
                         Code.BAD_REQUEST, "this idempotency key was used for another call of " + request.service());
             }
@@ -153,7 +152,7 @@ final class CallJob implements Job {
             case Failure thrown -> thrown;
             case Result.Value value -> new Answer(value.bytes());
         };
-        var place = new Settled.Place(receipt.height(), receipt.reads());
+        var place = new Settled.Place(receipt.group(), receipt.height(), receipt.reads());
         cut.wantSeal(receipt.stamp());
         cut.whenLogged(() -> leading.replies().hold(ticket, receipt.stamp(), response, place));
     }

@@ -8,6 +8,8 @@ import dev.stillframe.core.block.Execution;
 import dev.stillframe.core.block.Identity;
 import dev.stillframe.core.block.Item;
 import dev.stillframe.core.block.ReadFrame;
+import dev.stillframe.core.block.Receipt;
+import dev.stillframe.core.block.ReceiptIndex;
 import dev.stillframe.core.block.Transaction;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Refusal;
@@ -59,6 +61,7 @@ final class Cut {
     private final BlockRun run;
     private final long previousStamp;
 
+    private final ReceiptIndex.View receipts;
     private final long[] seals;
     private final List<Claim> claims = new ArrayList<>();
     private final List<Runnable> afterRun = new ArrayList<>();
@@ -73,11 +76,17 @@ final class Cut {
     private boolean closed;
     private @Nullable Product product;
 
-    Cut(Leading leading, AppliedBlock previous, long stamp, Catalog catalog) {
+    /** {@code branch} is as in {@link ReceiptIndex.View}. */
+    Cut(Leading leading, AppliedBlock previous, Object branch, long stamp, Catalog catalog) {
         this.leading = leading;
         this.node = leading.node();
         this.previousStamp = previous.stamp();
 
+        this.receipts = new ReceiptIndex.View(
+                previous.state(),
+                previous.height(),
+                leading.ledger().certified().height(),
+                branch);
         this.seals = new long[node.topology().groups()];
         Arrays.setAll(seals, leading.seals()::of);
         this.fullAt = node.host().monotonicMicros() + FULL_MICROS;
@@ -127,6 +136,12 @@ final class Cut {
      */
     boolean admits(Subject subject) throws Refusal {
         return leading.quarantine().check(subject, run.catalog());
+    }
+
+    /** For a job that runs on the service worker. */
+    @Nullable
+    Receipt findReceipt(String shard, Identity identity) {
+        return run.findReceipt(leading.receipts(), receipts, shard, identity);
     }
 
     /** Counts a run, whether or not it takes effect. */

@@ -1,5 +1,6 @@
 package dev.stillframe.core.propose;
 
+import dev.stillframe.core.block.ReceiptIndex;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.frame.Hold;
@@ -19,6 +20,7 @@ record Leading(
         Ledger ledger,
         Catalogs catalogs,
         Inquiries inquiries,
+        ReceiptIndex receipts,
         Quarantine quarantine,
         Turnstile turnstile,
         Set<Trial> claimants,

@@ -40,6 +40,7 @@ final class Pipeline {
     private boolean spoilt;
 
     private long bytes;
+    private Object branch = new Object();
 
     Pipeline(Leading leading, Raft raft, Proposer.Events events) {
         this.leading = leading;
@@ -57,6 +58,11 @@ final class Pipeline {
             }
         }
         return leading.ledger().tip();
+    }
+
+    /** Changes whenever cuts are discarded. */
+    Object branch() {
+        return branch;
     }
 
     int size() {
@@ -98,6 +104,7 @@ final class Pipeline {
         List<Cut> taken = List.copyOf(cuts.reversed());
         cuts.clear();
         panel.clear();
+        branch = new Object();
         bytes = 0;
         spoilt = false;
         reproduced = false;

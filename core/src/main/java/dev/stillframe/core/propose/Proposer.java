@@ -2,6 +2,7 @@ package dev.stillframe.core.propose;
 
 import dev.stillframe.core.block.BlockRun;
 import dev.stillframe.core.block.Item;
+import dev.stillframe.core.block.ReceiptIndex;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.catalog.Catalog;
@@ -80,6 +81,7 @@ public final class Proposer {
             Catalogs catalogs,
             Inquiries inquiries,
             ServiceJobs worker,
+            ReceiptIndex receipts,
             Leaders leaders) {}
 
     /** What a leader tells the rest of its replica. */
@@ -105,6 +107,7 @@ public final class Proposer {
                 ledger,
                 parts.catalogs(),
                 parts.inquiries(),
+                parts.receipts(),
                 worker.quarantine(),
                 turnstile,
                 new LinkedHashSet<>(),
@@ -267,7 +270,7 @@ public final class Proposer {
 
     private void offer(AppliedBlock tip, long tick, boolean sealDue) {
         Catalog catalog = leading.catalogs().of(tip.state());
-        Cut cut = new Cut(leading, tip, tick, Objects.requireNonNullElse(catalog, Catalog.EMPTY));
+        Cut cut = new Cut(leading, tip, pipeline.branch(), tick, Objects.requireNonNullElse(catalog, Catalog.EMPTY));
         offeredTick = tick;
         news = false;
 

@@ -4,6 +4,7 @@ import dev.stillframe.core.block.Block;
 import dev.stillframe.core.block.BlockRun;
 import dev.stillframe.core.block.History;
 import dev.stillframe.core.block.OldBlocks;
+import dev.stillframe.core.block.ReceiptIndex;
 import dev.stillframe.core.block.Recorded;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Catalogs;
@@ -57,6 +58,7 @@ final class Applier {
     private final Transfer transfer;
     private final Raft raft;
     private final LateApplier late;
+    private final Indexer indexer;
     private final Runnable rebuilt;
     private byte @Nullable [] deployment;
     private long deploymentHeight = -1;
@@ -87,6 +89,7 @@ final class Applier {
         this.history = new History(node.settings(), this::codeOf, ledger.tip().height());
         this.checkpoints = checkpoints;
         this.raft = raft;
+        this.indexer = new Indexer(node, ledger, jobs);
         this.late = new LateApplier(node, ledger, jobs);
         this.rebuilt = rebuilt;
         this.transfer = new Transfer(node.settings(), node.host(), new Transfer.Events() {
@@ -119,6 +122,10 @@ final class Applier {
 
     static LogPosition positionOf(AppliedBlock block) {
         return new LogPosition(block.height(), block.header().term());
+    }
+
+    ReceiptIndex receipts() {
+        return indexer.index();
     }
 
     History history() {
@@ -255,6 +262,7 @@ final class Applier {
 
     void turn() {
         late.turn();
+        indexer.turn();
         if (raft.leader() >= 0 && raft.leader() != lastLeader) {
             deposed = lastLeader;
             deposedUntil = node.now() + DEPOSED_MICROS;
@@ -279,7 +287,7 @@ final class Applier {
     /** Until a checkpoint is saved, it keeps what has been overwritten since, and the log cannot drop what it covers. */
     private void countMemory() {
         long stateBytes = ledger.newestState().bytes();
-        node.memory().stateTakes(stateBytes);
+        node.memory().stateTakes(stateBytes + receipts().bytes());
         node.memory()
                 .holds(
                         Memory.Holder.CHECKPOINT,

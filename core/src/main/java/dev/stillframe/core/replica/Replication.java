@@ -126,7 +126,7 @@ final class Replication implements Raft.Events {
                 && ledger.certified().header().term() == ledTerm
                 && clockSearch.settle(ledger.tip().header())) {
             proposer = new Proposer(
-                    new Proposer.Parts(node, ledger, raft, catalogs, inquiries, jobs, leaders),
+                    new Proposer.Parts(node, ledger, raft, catalogs, inquiries, jobs, applier.receipts(), leaders),
                     horizon,
                     frames,
                     new Proposer.Events() {

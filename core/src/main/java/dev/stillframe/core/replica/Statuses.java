@@ -139,6 +139,12 @@ final class Statuses {
             proposer.warnings().forEach(warnings::add);
             leftovers(replication.ledger.newestState()).distinct().forEach(warnings::add);
         }
+        if (replication.ledger.tip().header().tally().keyBytes()
+                > node.settings().heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT) / 10 * 8) {
+            warnings.add("its idempotency keys are within a fifth of their limit ("
+                    + node.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT)
+                    + "), at which updates with new keys are refused");
+        }
         if (replication.ledger.newestState().bytes()
                 > node.settings().heapShareBytes(Limit.STATE_HEAP_PERCENT) / 10 * 9) {
             warnings.add("its state is within a tenth of the memory limit ("

@@ -7,6 +7,7 @@ import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Heights;
 import dev.stillframe.core.call.Json;
 import dev.stillframe.core.call.Response;
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.link.LinkMessage;
 import dev.stillframe.core.link.Tag;
@@ -29,8 +30,8 @@ public record Settled(
         long stamp,
         Response response,
         @Nullable Place place) implements LinkMessage {
-    /** An update's height, and where its reads ran if it made any. */
-    public record Place(long height, @Nullable ReadFrame reads) {}
+    /** An update's group and height, and where its reads ran if it made any. */
+    public record Place(int group, long height, @Nullable ReadFrame reads) {}
 
     public Settled(Identity.Attempt attempt, long term, long stamp, Response response) {
         this(attempt, term, stamp, response, null);
@@ -42,7 +43,7 @@ public record Settled(
                 in.varint(),
                 in.i64(),
                 Response.read(in),
-                in.bool() ? new Place(in.varint(), ReadFrame.readOptional(in)) : null);
+                in.bool() ? new Place(in.below(Topology.MOST_GROUPS), in.varint(), ReadFrame.readOptional(in)) : null);
     }
 
     @Override
@@ -55,19 +56,19 @@ public record Settled(
         Response.write(response, attempt.writeTo(out).varint(term).i64(stamp));
         out.bool(place != null);
         if (place != null) {
-            ReadFrame.writeOptional(place.reads(), out.varint(place.height()));
+            ReadFrame.writeOptional(place.reads(), out.varint(place.group()).varint(place.height()));
         }
     }
 
     /** What the client is told. */
-    Response reply(int group, Tokens tokens) {
+    Response reply(Tokens tokens) {
         Place where = place;
         if (where == null) {
             return response;
         }
         Json.Writer position = out -> {
             Heights heights = new Heights(0);
-            heights.add(group, where.height());
+            heights.add(where.group(), where.height());
             tokens.writeJson(heights, stamp, out);
             if (where.reads() != null) {
                 where.reads().writeJson(out);

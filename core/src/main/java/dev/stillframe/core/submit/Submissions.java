@@ -119,7 +119,7 @@ public final class Submissions {
         Submission submission = open.get(settled.attempt().number());
         if (submission != null && (settled.stamp() > 0 || settled.term() == submission.term)) {
             traffic.settled(submission.group);
-            end(settled.attempt().number(), settled.reply(submission.group, tokens), settled.stamp());
+            end(settled.attempt().number(), settled.reply(tokens), settled.stamp());
         }
     }
 

@@ -65,6 +65,10 @@ public final class Decoder {
         return (long) Encoder.LONG.get(buffer, skip(8));
     }
 
+    public int i32() {
+        return u8() << 24 | u8() << 16 | u8() << 8 | u8();
+    }
+
     public byte[] raw(int length) {
         int start = skip(length);
         return Arrays.copyOfRange(buffer, start, start + length);

@@ -56,6 +56,10 @@ public final class Encoder {
         return this;
     }
 
+    public Encoder i32(int value) {
+        return u8(value >>> 24).u8(value >>> 16).u8(value >>> 8).u8(value);
+    }
+
     /** Overwrites eight bytes that {@link #i64} wrote. */
     public void setI64(int offset, long value) {
         LONG.set(buffer, offset, value);

@@ -23,6 +23,7 @@ class LeapTest {
     private static final Settings SETTINGS =
             new Settings(new Topology(1, 1), 0, Limits.DEFAULTS, new byte[1], new byte[1], 1 << 20);
 
+    private final ReceiptIndex index = new ReceiptIndex();
     private AppliedBlock tip = AppliedBlock.base(Header.origin(Snapshot.EMPTY), Snapshot.EMPTY);
 
     @Test
@@ -37,14 +38,17 @@ class LeapTest {
         }
 
         commit(1);
+        commit(SECOND / 2);
+        commit(SECOND / 2);
         assertThat(tip.state().rootHash()).isEqualTo(Snapshot.EMPTY.rootHash());
     }
 
     @Test
-    void aLeapInAnOlderLogStillForgetsAtOnce() {
+    void aLeapWithNoGraceForgetsAtTheNextSweep() {
         commit(1, call(attempt(4 * SECOND)));
 
         commit(HOUR);
+        commit(SECOND / 2);
 
         assertThat(tip.state().rootHash()).isEqualTo(Snapshot.EMPTY.rootHash());
     }
@@ -61,7 +65,7 @@ class LeapTest {
                     : commit(SECOND / 4, call(attempt));
 
             assertThat(attempts).allMatch(each -> hasReceipt(each) || each.expires() <= expiredUpTo);
-            assertThat(attempts).filteredOn(this::hasReceipt).hasSizeLessThanOrEqualTo(4 * 16);
+            assertThat(attempts).filteredOn(this::hasReceipt).hasSizeLessThanOrEqualTo(4 * (16 + 1));
         }
     }
 
@@ -75,7 +79,11 @@ class LeapTest {
     }
 
     private boolean hasReceipt(Identity.Attempt attempt) {
-        return Receipt.find(tip.state(), "shop", attempt) != null;
+        return index.find(
+                        new ReceiptIndex.View(tip.state(), tip.height(), tip.height(), this),
+                        Shelf.of("shop", attempt),
+                        ReceiptId.of(attempt))
+                != null;
     }
 
     /** Applies a block as a follower does, and returns up to when it takes attempts for expired. */

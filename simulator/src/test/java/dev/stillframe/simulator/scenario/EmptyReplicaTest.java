@@ -52,6 +52,7 @@ class EmptyReplicaTest {
 
         assertThat(victim.replica().isReady()).isTrue();
         assertThat(victim.replica().counters().get(Counter.BLOCKS_REPRODUCED)).isLessThanOrEqualTo(200);
+        stage.runFor(500);
         assertThat(stage.read(victim.node(), "shop.get", "{}").outcome()).isEqualTo("200");
         stage.assertUnharmed();
     }
