@@ -39,6 +39,7 @@ public final class NodeMain {
         try {
             NodeLoop node = started.join();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, thread), "stop"));
+            Director.calm();
             HugePages.start();
             thread.join();
             if (node.wantsRestart()) {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param diskBytes the files in the node's data folder
  * @param gcPauseMs the sum of the collector's pauses
  */
-record ProcessUsage(
+public record ProcessUsage(
         long cpuMicros,
         long rssBytes,
         long rssPeakBytes,
@@ -46,7 +46,7 @@ record ProcessUsage(
     }
 
     /** A minor collection leaves the old generation's garbage, so only ZGC's major ones count. */
-    private static long liveHeapBytes() {
+    public static long liveHeapBytes() {
         return ManagementFactory.getPlatformMXBeans(com.sun.management.GarbageCollectorMXBean.class).stream()
                 .filter(collector -> collector.getName().equals("ZGC Major Cycles"))
                 .flatMap(collector -> Stream.ofNullable(collector.getLastGcInfo()))
