@@ -64,7 +64,7 @@ final class NodeLoop {
     private final HttpBudget httpBudget;
     private final Lanes lanes;
     private final Stalls stalls = new Stalls(this::restart);
-    private final Runnable checkKeys;
+    private final Runnable chores;
     private long sweptNanos = System.nanoTime();
     private Catalog catalog = Catalog.EMPTY;
     private boolean stopping;
@@ -106,7 +106,7 @@ final class NodeLoop {
         var reports = new Reports(
                 membership::config, self.id(), folder.data(), guard, this::gauges, this::calls, aside, loop);
         var admin = new AdminRoutes(guard, reports, links::announce, options.allowFaults() ? this::inject : null);
-        var shared = new Shared(config.limits(), access, loop, guard, reports, admin);
+        var shared = new Shared(config.limits(), replica::likelyCatalog, access, loop, guard, reports, admin);
         httpBudget = new HttpBudget(
                 HttpBudget.connectionsWithin(heapBytes, Machine.descriptorsForClients()),
                 replica.memory().httpBytes());
@@ -119,10 +119,14 @@ final class NodeLoop {
                         tls,
                         config.limits(),
                         lane -> new Routes(shared, lane),
-                        wake -> new Engine.Real(replica.openLane(wake, loop::wake)),
-                        wake -> new Engine.Real(replica.openSlowLane(wake, loop::wake))));
+                        wake -> new Engine.Real(replica, replica.openLane(wake, loop::wake)),
+                        wake -> new Engine.Real(replica, replica.openSlowLane(wake, loop::wake))));
         var keys = new KeyWatcher(folder.clusterFile(), access::replaceKeys);
-        checkKeys = () -> aside.execute(keys);
+        var heap = new HeapTarget(laneCount);
+        chores = () -> aside.execute(() -> {
+            keys.run();
+            heap.run();
+        });
         LOG.info(
                 "{} serves {} (Stillframe {}, pid {}, heap {} MiB, store {} MiB, {} lanes, {}, TLS {})",
                 self.id(),
@@ -237,7 +241,7 @@ final class NodeLoop {
             sweptNanos = System.nanoTime();
             links.sweep();
             stalls.check(sweptNanos);
-            checkKeys.run();
+            chores.run();
         }
     }
 

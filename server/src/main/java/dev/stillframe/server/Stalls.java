@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * back. For the replica's thread.
  */
 final class Stalls {
-    static final int MOST_THREADS = 8;
+    static final int MOST_THREADS = Integer.getInteger("stillframe.stuckThreads", 8);
     static final long LONGEST_NANOS = 30_000_000_000L;
 
     private record Stall(Thread thread, long sinceNanos) {}

@@ -1,16 +1,21 @@
 package dev.stillframe.system;
 
 import static dev.stillframe.system.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.cluster.ClientKeys;
 import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.Installation;
 import dev.stillframe.system.TestCluster.Result;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -98,6 +103,56 @@ class ObservabilityTest {
                     && vitals.at("/calls/cell").asLong() > 0
                     && vitals.at("/failures/bad_request").asLong() > 0;
         });
+    }
+
+    @Test
+    void aServicesUpdatesErrorsAndSizeAreMetrics() {
+        String put = "{\"key\": \"%d\", \"value\": \"" + "x".repeat(1_000) + "\"}";
+        double updates = metric(1, "stillframe_service_updates_total{service=\"cell\",shard=\"cell-1\"}");
+        double timed = metric(0, "stillframe_update_seconds_count");
+        for (int i = 0; i < 5; i++) {
+            assertThat(cluster.call(0, "update/cell-1/put", put.formatted(i)).code())
+                    .isEqualTo("ok");
+        }
+        cluster.call(0, "update/cell-1/put", "[");
+        cluster.call(0, "update/made-up/put", "{}");
+
+        assertThat(metric(1, "stillframe_service_updates_total{service=\"cell\",shard=\"cell-1\"}"))
+                .isEqualTo(updates + 5);
+        assertThat(metric(1, "stillframe_service_rows{service=\"cell\",shard=\"cell-1\"}"))
+                .isEqualTo(5);
+        assertThat(metric(1, "stillframe_service_bytes{service=\"cell\",shard=\"cell-1\"}"))
+                .isGreaterThan(2_500);
+        assertThat(metric(0, "stillframe_service_errors_total{code=\"bad_request\",service=\"cell\"}"))
+                .isPositive();
+        assertThat(metric(0, "stillframe_update_seconds_count")).isEqualTo(timed + 7);
+        assertThat(metrics(0)).doesNotContain("made-up");
+    }
+
+    @Test
+    void theAlertRulesAreSoundAndNameRealMetrics() throws IOException {
+        Path rules = Installation.current().home().resolve("alerts.yml");
+        var names = Pattern.compile("stillframe_\\w+")
+                .matcher(Files.readString(rules))
+                .results()
+                .map(MatchResult::group);
+        assertThat(metrics(0)).contains(names.map(name -> "\n" + name).toList());
+
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/promtool")), "promtool is not installed");
+        assertThat(new Shell(dir).run("promtool check rules " + rules)).contains("SUCCESS");
+    }
+
+    private static String metrics(int node) {
+        return new String(cluster.get(node, "/metrics").body(), UTF_8);
+    }
+
+    private static double metric(int node, String name) {
+        return metrics(node)
+                .lines()
+                .filter(line -> line.startsWith(name + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(name.length() + 1)))
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("there is no metric " + name));
     }
 
     @Test

@@ -24,6 +24,7 @@ public enum Tag {
     BEHIND,
     RELAY,
     RELAYED,
+    SAMPLES,
     FORWARD,
     SETTLED,
     REDIRECT,

@@ -9,6 +9,7 @@ public enum Counter {
     SUB_READS("calls that answered reads made, the first included"),
 
     PROOFS("reads answered with a proof"),
+    READS_REHEARSED("other nodes' reads that this one ran before it was ready, only to warm its code"),
     READS_RELAYED("reads passed whole to another node"),
     LONG_READS("reads that ran so long that they began again on a slow lane"),
     CALLS_MOVED("calls moved to the group whose rows they kept waiting for"),

@@ -1,6 +1,8 @@
 package dev.stillframe.core.metrics;
 
 import dev.stillframe.core.call.Code;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
@@ -8,6 +10,9 @@ import java.util.stream.Stream;
 public final class Counters {
     private final LongAdder[] counts = adders(Counter.values().length);
     private final LongAdder[] failures = adders(Code.values().length);
+
+    /** By shard. Only one that has been deployed can have an update, which bounds this. */
+    private final Map<String, LongAdder> updates = new ConcurrentHashMap<>();
 
     public void add(Counter counter, long amount) {
         counts[counter.ordinal()].add(amount);
@@ -27,6 +32,15 @@ public final class Counters {
 
     public long failures(Code code) {
         return failures[code.ordinal()].sum();
+    }
+
+    public void updated(String shard) {
+        updates.computeIfAbsent(shard, _ -> new LongAdder()).increment();
+    }
+
+    public long updatesOf(String shard) {
+        LongAdder count = updates.get(shard);
+        return count == null ? 0 : count.sum();
     }
 
     private static LongAdder[] adders(int count) {

@@ -197,6 +197,8 @@ final class Cut {
             show(execution.logged());
         }
         Effect effect = run.commit(item, execution);
+        String shard = item.subject().shard();
+        whenLogged(() -> node.counters().updated(shard));
         effect.sent().forEach(sent -> whenLogged(() -> leading.courier().posted(sent.channel(), sent.sequence())));
         return effect;
     }

@@ -58,6 +58,7 @@ public final class Lane {
     private final AtomicInteger count = new AtomicInteger();
     private long nextReviewAt = Long.MAX_VALUE;
     private long now;
+    private int answers;
 
     Lane(Reads reads, boolean slow, Runnable wake) {
         this.reads = reads;
@@ -195,6 +196,9 @@ public final class Lane {
     }
 
     void learn(Request request, Outcome.Replied replied) {
+        if (replied.response() instanceof Answer && !slow && ++answers % RecentReads.ONE_IN == 0) {
+            reads.post(() -> reads.rehearsal.answered(request));
+        }
         if (replied.response() instanceof Answer && !node.settings().isReader()) {
             homeReads.learn(request, replied.onlyGroup() == node.group());
         }

@@ -58,6 +58,7 @@ public final class Reads {
 
     final Proofs proofs;
     final Assignments assignments;
+    final Rehearsal rehearsal;
     private final Submissions submissions;
     private final RelayTargets targets;
     private final Relays relays;
@@ -83,9 +84,10 @@ public final class Reads {
         this.footprint = new Footprint(node.settings().heapBytes());
         this.mailbox = new Mailbox(() -> wake.run());
         this.assignments = new Assignments(node, mailbox);
+        this.rehearsal = new Rehearsal(node, assignments);
         this.targets = new RelayTargets(node);
         this.relays = new Relays(node, targets);
-        this.server = new RelayServer(node, frames, parts.own(), assignments);
+        this.server = new RelayServer(node, frames, parts.own(), assignments, rehearsal);
         this.inquiries = new Inquiries(this);
     }
 
@@ -103,6 +105,10 @@ public final class Reads {
         long deadlineAt = node.now() + request.allowedMicros(node.limits());
         assignments.assign(
                 new Work.Read(request), Task.Sender.LOCAL, deadlineAt, outcome -> done.accept(countResponse(outcome)));
+    }
+
+    public Rehearsal rehearsal() {
+        return rehearsal;
     }
 
     public Inquiries inquiries() {

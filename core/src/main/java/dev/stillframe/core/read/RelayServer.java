@@ -20,9 +20,11 @@ final class RelayServer {
     private final Frames frames;
     private final @Nullable OwnRows own;
     private final Assignments assignments;
+    private final Rehearsal rehearsal;
     private final Set<Key> open = new HashSet<>();
 
-    RelayServer(Node node, Frames frames, @Nullable OwnRows own, Assignments assignments) {
+    RelayServer(Node node, Frames frames, @Nullable OwnRows own, Assignments assignments, Rehearsal rehearsal) {
+        this.rehearsal = rehearsal;
         this.node = node;
         this.frames = frames;
         this.own = own;
@@ -54,7 +56,7 @@ final class RelayServer {
         if (work instanceof Inquiry inquiry && inquiry.hasMoved()) {
             return own != null && own.expects(inquiry.frame());
         }
-        return frames.isPrompt();
+        return frames.isPrompt() && !rehearsal.isUnderWay();
     }
 
     /** An update's reads are few beside the pages, and its leader bounds them, so they are never shed for their wait. */

@@ -27,6 +27,7 @@ import dev.stillframe.core.proof.Attested;
 import dev.stillframe.core.propose.Proposer;
 import dev.stillframe.core.read.Relay;
 import dev.stillframe.core.read.Relayed;
+import dev.stillframe.core.read.Samples;
 import dev.stillframe.core.reproduce.Finding;
 import dev.stillframe.core.reproduce.Proposal;
 import dev.stillframe.core.submit.Forward;
@@ -89,6 +90,7 @@ final class Dispatcher {
 
             case BEHIND -> protocols.fetches.behind(from, Behind.read(in));
             case RELAY -> protocols.reads.receive(from, Relay.read(in));
+            case SAMPLES -> protocols.reads.rehearsal().receive(from, Samples.read(in));
             case RELAYED -> protocols.reads.receive(from, Relayed.read(in));
             case SUBSCRIBE -> protocols.feedServer.receive(from, Subscribe.read(in));
             case BLOCKS -> protocols.feeds.receive(from, Blocks.read(in));

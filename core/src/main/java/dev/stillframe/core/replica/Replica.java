@@ -5,6 +5,7 @@ import dev.stillframe.core.backup.Pins;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.catalog.Catalog;
@@ -119,7 +120,16 @@ public final class Replica {
         submit(request, null, done);
     }
 
-    /** The same, for an update that a lane has parsed if {@code parsed} is not null. */
+    /** For a lane's thread: parses an update with the likely code, or gives null if that refuses it. */
+    public @Nullable Parsed tryToParse(Request update) {
+        try {
+            return Parsed.of(update, likelyCatalog(), node.limits(), node.group());
+        } catch (Refusal _) {
+            return null;
+        }
+    }
+
+    /** The same as the first, for an update that a lane has parsed if {@code parsed} is not null. */
     public void submit(Request request, @Nullable Parsed parsed, Consumer<Response> done) {
         node.timers().refresh();
         if (!request.update()) {
@@ -190,6 +200,9 @@ public final class Replica {
         protocols.rowServer.turn();
 
         protocols.reads.turn();
+        if (protocols.reads.rehearsal().wantsTurns()) {
+            protocols.reads.rehearsal().turn(Statuses.hasRows(protocols));
+        }
         protocols.updates.turn();
 
         protocols.proofs.turn();
@@ -235,7 +248,7 @@ public final class Replica {
     /** Whether it can serve calls by itself. */
     public boolean isReady() {
         node.timers().glance();
-        return Statuses.isReady(replication) && protocols.feeds.isWarm();
+        return Statuses.isReady(protocols);
     }
 
     public Status status() {
@@ -254,6 +267,18 @@ public final class Replica {
     /** The newest code that it has loaded. */
     public Catalog catalog() {
         return replication.catalogs.newest();
+    }
+
+    /** Any thread: that code, or some that it has just replaced. */
+    public Catalog likelyCatalog() {
+        return replication.catalogs.latest();
+    }
+
+    /** Only a leader has any, so that a sum over nodes counts each shard once. */
+    public List<ShardFigures> shardFigures() {
+        return replication.raft.isLeader()
+                ? ShardFigures.of(node, catalog(), replication.ledger.newestState())
+                : List.of();
     }
 
     public Memory memory() {

@@ -47,7 +47,7 @@ final class Statuses {
                 ledger.certified().stamp(),
                 HexFormat.of().formatHex(ledger.certified().digest()),
                 Math.max(0, node.clock().now() - ledger.certified().stamp()) / 1000,
-                isReady(replication) && protocols.feeds.isWarm(),
+                isReady(protocols),
                 services,
                 calls,
                 applications,
@@ -79,8 +79,15 @@ final class Statuses {
         return !replication.isServing() ? "recovering" : replication.raft.isLeader() ? "leader" : "follower";
     }
 
-    static boolean isReady(Replication replication) {
+    static boolean isReady(Protocols protocols) {
+        return hasRows(protocols) && !protocols.reads.rehearsal().isUnderWay();
+    }
 
+    static boolean hasRows(Protocols protocols) {
+        return isReady(protocols.replication) && protocols.feeds.isWarm();
+    }
+
+    private static boolean isReady(Replication replication) {
         return replication.isServing()
                 && replication.horizon.isInTouch()
                 && replication.frames.isPrompt()

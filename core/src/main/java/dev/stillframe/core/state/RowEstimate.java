@@ -17,6 +17,19 @@ final class RowEstimate {
         return rows;
     }
 
+    static long bytesOf(Subtree node, byte[] from, byte[] to) {
+        if (!(node instanceof Inner inner)) {
+            return node.bytes() * of(node, from, to) / Math.max(1, node.asLeaf().count());
+        }
+        int first = inner.indexFor(from);
+        int last = Page.countBelow(node.page, to);
+        long bytes = 0;
+        for (int i = first; i <= last; i++) {
+            bytes += i == first || i == last ? bytesOf(inner.children[i], from, to) : inner.children[i].bytes();
+        }
+        return bytes;
+    }
+
     private static long ofWhole(Subtree subtree) {
         Subtree node = subtree;
         while (node instanceof Inner inner) {

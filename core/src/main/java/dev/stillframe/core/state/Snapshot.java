@@ -32,6 +32,11 @@ public final class Snapshot implements Rows {
         return new Scan(from, to, limit, maxBytes, backward).run(root);
     }
 
+    /** About the part of {@link #bytes} that the rows of a range take. */
+    public long estimateBytes(byte[] from, byte[] to) {
+        return RowEstimate.bytesOf(root, from, to);
+    }
+
     /** About how many rows lie from {@code from} up to {@code to}. It is exact for a range within two leaves. */
     public long estimateRows(byte[] from, byte[] to) {
         return RowEstimate.of(root, from, to);

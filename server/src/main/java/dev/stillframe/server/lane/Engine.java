@@ -3,6 +3,8 @@ package dev.stillframe.server.lane;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.read.Lane;
+import dev.stillframe.core.replica.Replica;
+import dev.stillframe.core.submit.Parsed;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,10 @@ public interface Engine {
     void submit(Request request, long waitedMicros, Consumer<Response> done);
 
     long turn();
+
+    /** Null if the update is to be parsed, and perhaps refused, elsewhere. */
+    @Nullable
+    Parsed parse(Request update);
 
     int count();
 
@@ -22,7 +28,7 @@ public interface Engine {
     void close();
 
     /** The replica's own. */
-    record Real(Lane lane) implements Engine {
+    record Real(Replica replica, Lane lane) implements Engine {
         @Override
         public void submit(Request request, long waitedMicros, Consumer<Response> done) {
             lane.submit(request, waitedMicros, done);
@@ -31,6 +37,11 @@ public interface Engine {
         @Override
         public long turn() {
             return lane.turn();
+        }
+
+        @Override
+        public @Nullable Parsed parse(Request update) {
+            return replica.tryToParse(update);
         }
 
         @Override

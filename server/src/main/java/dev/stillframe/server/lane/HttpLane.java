@@ -4,16 +4,19 @@ import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
+import dev.stillframe.core.submit.Parsed;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.HttpServer;
 import dev.stillframe.server.net.PolledLoop;
 import dev.stillframe.server.net.Transport;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Some of a node's clients, and the loop that polls them, runs their reads and writes the replies. */
 public final class HttpLane implements Executor {
@@ -33,6 +36,11 @@ public final class HttpLane implements Executor {
             "this node is too busy: the read would have waited for over " + ReadQueue.LONGEST_WAIT_NANOS / 1_000_000
                     + " ms");
 
+    /** A longer argument is left to the service worker, which accounts for its memory. */
+    private static final int MOST_PARSED_BYTES = 4096;
+
+    private record Unparsed(Request update, Consumer<@Nullable Parsed> done) {}
+
     private final Transport transport = new Transport();
     private final PolledLoop loop = transport.loop();
     private final String name;
@@ -41,6 +49,11 @@ public final class HttpLane implements Executor {
     private final SlowReads slowReads;
     private final CallStats stats = new CallStats();
     private final ReadQueue queue = new ReadQueue();
+
+    /** What one poll has brought. These go before any read. */
+    private final ArrayDeque<Unparsed> unparsed = new ArrayDeque<>();
+
+    private @Nullable Unparsed parsing;
 
     /** Reads that wait for a slow one of their kind. */
     private final List<OpenRead> heldBack = new ArrayList<>();
@@ -80,6 +93,11 @@ public final class HttpLane implements Executor {
         }
     }
 
+    /** Parses an update here if it can, which saves that two changes of thread. Otherwise {@code done} gets null. */
+    public void parse(Request update, Consumer<@Nullable Parsed> done) {
+        unparsed.add(new Unparsed(update, done));
+    }
+
     public CallStats stats() {
         return stats;
     }
@@ -97,6 +115,9 @@ public final class HttpLane implements Executor {
         var shift = new Shift(name, loop, engines, it -> {
             first.run();
             serve(it);
+            if (!stopped) {
+                it.finishAlone();
+            }
         });
         loop.handTo(shift.thread);
         shift.thread.start();
@@ -106,6 +127,10 @@ public final class HttpLane implements Executor {
     /** Takes over from a thread that one read has kept. The others that it had begun start again here. */
     @SuppressWarnings("ReferenceEquality")
     void inherit(List<OpenRead> begun, Request slow) {
+        if (parsing != null) {
+            parsing.done().accept(null);
+            parsing = null;
+        }
         for (OpenRead read : begun.reversed()) {
             if (read.request == slow) {
                 long leftNanos = read.leftNanos(System.nanoTime()) + GRACE_NANOS;
@@ -126,21 +151,26 @@ public final class HttpLane implements Executor {
     }
 
     /**
-     * Service code runs only in the engine's turns, which are outside Netty and leave nothing here half done. So another
-     * thread can take up this loop from its top.
+     * Returns when the lane has stopped or has gone to another thread. Service code runs only in the shift's steps, which
+     * are outside Netty and leave nothing here half done, so that thread can take up this loop from its top.
      */
     private void serve(Shift shift) {
         long endedNanos = System.nanoTime();
         while (!stopped) {
             boolean behind = queue.size() > 0;
-            loop.run(behind || http.hasUnflushed() ? 0 : Math.min(shift.waitNanos(), untilTidyNanos()));
+            loop.run(
+                    behind || http.hasUnflushed() || !unparsed.isEmpty()
+                            ? 0
+                            : Math.min(shift.waitNanos(), untilTidyNanos()));
             long beganNanos = System.nanoTime();
+            if (!parseAll(shift, beganNanos)) {
+                return;
+            }
             long nowNanos = beganNanos;
             int begun = 0;
             do {
                 begun += beginNext(shift, nowNanos);
                 if (!shift.turn()) {
-                    shift.finishAlone();
                     return;
                 }
             } while (queue.size() > 0 && (nowNanos = System.nanoTime()) - beganNanos < SLICE_NANOS);
@@ -152,6 +182,20 @@ public final class HttpLane implements Executor {
             }
             tidy(endedNanos);
         }
+    }
+
+    /** Returns false if this thread has lost the lane. */
+    private boolean parseAll(Shift shift, long nowNanos) {
+        while ((parsing = unparsed.poll()) != null) {
+            Request update = parsing.update();
+            if (update.argument().length > MOST_PARSED_BYTES
+                    || slowReads.judge(update, 0, nowNanos) != SlowReads.Verdict.RUN) {
+                parsing.done().accept(null);
+            } else if (!shift.parse(update, parsing.done())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns how many reads it took from the queue. */

@@ -1,7 +1,9 @@
 package dev.stillframe.server.lane;
 
+import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.sandbox.ServiceThread;
+import dev.stillframe.core.submit.Parsed;
 import dev.stillframe.server.net.PolledLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ final class Shift {
     private final Set<OpenRead> begun = new LinkedHashSet<>();
 
     private final List<Answered> answered = new ArrayList<>();
+    private volatile @Nullable Request parsing;
     private long waitNanos;
 
     /** {@code engines} is given the way to wake this shift. */
@@ -54,10 +57,9 @@ final class Shift {
 
     /** Runs the engine and passes its answers on. Returns false if the lane has gone to another thread meanwhile. */
     boolean turn() {
-        long during = steps.getPlain() + 1;
-        steps.setRelease(during);
+        long step = enter();
         waitNanos = nanos(engine.turn());
-        if (!steps.compareAndSet(during, during + 1)) {
+        if (!leave(step)) {
             return false;
         }
         for (int i = 0; i < answered.size(); i++) {
@@ -67,6 +69,26 @@ final class Shift {
         }
         answered.clear();
         return true;
+    }
+
+    /** Runs the constructors of an update's argument, which are service code too. Returns as {@link #turn} does. */
+    boolean parse(Request update, Consumer<@Nullable Parsed> done) {
+        parsing = update;
+        long step = enter();
+        Parsed parsed = engine.parse(update);
+        parsing = null;
+        boolean kept = leave(step);
+        if (kept) {
+            done.accept(parsed);
+        }
+        return kept;
+    }
+
+    /** The call whose code the thread is in. Any thread may ask. */
+    @Nullable
+    Request running() {
+        Request update = parsing;
+        return update != null ? update : engine.running();
     }
 
     /** How long after the last turn the next is due. */
@@ -108,6 +130,16 @@ final class Shift {
         }
         LockSupport.unpark(thread); // In case its last wake-up went to the lane.
         return List.copyOf(begun);
+    }
+
+    private long enter() {
+        long step = steps.getPlain() + 1;
+        steps.setRelease(step);
+        return step;
+    }
+
+    private boolean leave(long step) {
+        return steps.compareAndSet(step, step + 1);
     }
 
     private void wake() {

@@ -46,7 +46,7 @@ final class Watchdog {
     @SuppressWarnings("ReferenceEquality")
     boolean check(long nowNanos, boolean early, Consumer<Thread> stuck) {
         long turn = shift.currentTurn();
-        Request request = turn == 0 ? null : shift.engine.running();
+        Request request = turn == 0 ? null : shift.running();
         Sighting seen = last;
         if (request == null) {
             last = null;
@@ -75,7 +75,7 @@ final class Watchdog {
     private boolean hasEnded(Sighting seen, long nowNanos, Consumer<Thread> stuck) {
         Shift old = seen.shift();
         boolean ended = !old.thread.isAlive();
-        if (ended || old.engine.running() != seen.request()) {
+        if (ended || old.running() != seen.request()) {
             slowReads.ended(old.thread);
         }
         if (!ended && !old.thread.isAbandoned() && isOverdue(seen, nowNanos)) {

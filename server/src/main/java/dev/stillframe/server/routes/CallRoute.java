@@ -6,6 +6,7 @@ import dev.stillframe.core.call.Consistency;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
+import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.server.http.Refusal;
@@ -20,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the head of a read or an update into a {@link Request}. */
@@ -37,6 +39,7 @@ final class CallRoute {
 
     private final ReplicaGuard replica;
     private final FailureLog failures;
+    private final Supplier<Catalog> likelyCatalog;
     private final HttpLane lane;
     private final Crossing crossing;
     private final int maxBodyBytes;
@@ -46,6 +49,7 @@ final class CallRoute {
         Limits limits = shared.limits;
         this.replica = shared.replica;
         this.failures = shared.failures;
+        this.likelyCatalog = shared.likelyCatalog;
         this.lane = lane;
         this.crossing = crossing;
         this.maxBodyBytes = (int) limits.get(Limit.VALUE_BYTES);
@@ -103,7 +107,9 @@ final class CallRoute {
             done.accept(reply(request, caller, context, response));
         };
         if (request.update()) {
-            crossing.ask(answer -> replica.run(it -> it.submit(request, answer)), answered);
+            lane.parse(
+                    request,
+                    parsed -> crossing.ask(answer -> replica.run(it -> it.submit(request, parsed, answer)), answered));
         } else {
             lane.read(request, arrivedNanos, answered);
         }
@@ -112,6 +118,11 @@ final class CallRoute {
     private Reply reply(Request request, ClientKey caller, @Nullable TraceContext context, Response response) {
         if (response instanceof Failure failure) {
             failures.note(request, context, failure);
+            Catalog catalog = likelyCatalog.get();
+            String service = catalog.serviceNameOf(request.service());
+            if (catalog.service(service) != null) {
+                lane.stats().failed(service, failure.code());
+            }
         }
         Reply reply = response.equals(HttpLane.TOO_BUSY) ? TOO_BUSY : Reply.of(shownTo(caller, request, response));
         return context == null ? reply : reply.withHeaders(Map.of(TRACEPARENT.toString(), context.header()));

@@ -34,6 +34,7 @@ final class PrometheusText {
         var text = new PrometheusText();
         text.add(reading);
         text.add(usage);
+        ServiceMetrics.of(reading).forEach(text.metrics::metricSnapshot);
         text.histogram("stillframe_read_seconds", "reads", reading.calls().reads());
         text.histogram("stillframe_update_seconds", "updates", reading.calls().updates());
         var writer = PrometheusTextFormatWriter.create();
@@ -66,6 +67,10 @@ final class PrometheusText {
                         .labels(Labels.of("version", Version.release()))
                         .build())
                 .build());
+        gauge(
+                "stillframe_groups",
+                "the groups that the cluster has",
+                reading.footing().topology().groups());
         gauge("stillframe_term", "the Raft term", (double) status.term());
         gauge("stillframe_height", "the newest certified height", (double) status.height());
         gauge("stillframe_lag_seconds", "how far that height is behind the cluster clock", status.lagMs() / 1e3);
@@ -83,6 +88,7 @@ final class PrometheusText {
         counter("process_cpu_seconds", "CPU time of the process", usage.cpuMicros() / 1e6);
         counter("jvm_gc_pause_seconds", "pauses of the garbage collector", usage.gcPauseMs() / 1e3);
         gauge("process_resident_memory_peak_bytes", "the most memory held so far", (double) usage.rssPeakBytes());
+        gauge("process_resident_memory_bytes", "the memory held now", (double) usage.rssBytes());
         gauge("process_open_fds", "open file descriptors", (double) usage.openDescriptors());
         gauge("jvm_heap_used_bytes", "heap in use, garbage included", (double) usage.heapUsedBytes());
     }

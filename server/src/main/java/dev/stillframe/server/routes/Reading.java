@@ -4,6 +4,7 @@ import dev.stillframe.core.call.Code;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.replica.Footing;
 import dev.stillframe.core.replica.Replica;
+import dev.stillframe.core.replica.ShardFigures;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.server.lane.CallStats;
 import java.util.EnumMap;
@@ -18,7 +19,8 @@ record Reading(
         Footing footing,
         Map<Counter, Long> counters,
         Map<Code, Long> failures,
-        CallStats.Totals calls) {
+        CallStats.Totals calls,
+        List<ShardFigures> shards) {
     static Reading of(String id, Replica replica, Map<String, Long> hostGauges, CallStats.Totals calls) {
         var counters = new EnumMap<Counter, Long>(Counter.class);
         for (Counter counter : Counter.values()) {
@@ -46,6 +48,6 @@ record Reading(
                 new TreeMap<>(live.applications()),
                 gauges,
                 List.copyOf(live.warnings()));
-        return new Reading(id, copy, replica.footing(), counters, failures, calls);
+        return new Reading(id, copy, replica.footing(), counters, failures, calls, replica.shardFigures());
     }
 }

@@ -1,12 +1,15 @@
 package dev.stillframe.server.routes;
 
+import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.cluster.Limits;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /** What the routes of all lanes have in common. {@code replica}, {@code reports} and {@code admin} are for its thread. */
 public final class Shared {
     final Limits limits;
+    final Supplier<Catalog> likelyCatalog;
     final Access access;
     final Executor replicaThread;
     final ReplicaGuard replica;
@@ -16,12 +19,14 @@ public final class Shared {
 
     public Shared(
             Limits limits,
+            Supplier<Catalog> likelyCatalog,
             Access access,
             Executor replicaThread,
             ReplicaGuard replica,
             Reports reports,
             AdminRoutes admin) {
         this.limits = limits;
+        this.likelyCatalog = likelyCatalog;
         this.access = access;
         this.replicaThread = replicaThread;
         this.replica = replica;

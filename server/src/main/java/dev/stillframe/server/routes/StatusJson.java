@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.cluster.Version;
 import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.replica.ShardFigures;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.server.http.Reply;
 import java.io.ByteArrayOutputStream;
@@ -40,6 +41,15 @@ final class StatusJson {
             out.writeBooleanField("ready", status.ready());
             write(out, "services", status.services(), Function.identity());
             write(out, "service_calls", status.serviceCalls(), Function.identity());
+            out.writeObjectFieldStart("shards");
+            for (ShardFigures shard : reading.shards()) {
+                out.writeObjectFieldStart(shard.shard());
+                out.writeNumberField("updates", shard.updates());
+                out.writeNumberField("rows", shard.rows());
+                out.writeNumberField("bytes", shard.bytes());
+                out.writeEndObject();
+            }
+            out.writeEndObject();
             write(out, "applications", status.applications(), Function.identity());
             write(out, "gauges", status.gauges(), Function.identity());
             write(out, "counters", reading.counters(), Counter::label);

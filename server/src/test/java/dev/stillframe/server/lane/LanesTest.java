@@ -10,6 +10,7 @@ import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.submit.Parsed;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
@@ -49,15 +50,22 @@ class LanesTest {
                 new Tls.Off(),
                 Limits.DEFAULTS.with(Limit.READ_DEADLINE_MS, deadlineMs),
                 lane -> head -> new Route(
-                        ROOM_BYTES,
-                        "a few MiB",
-                        (body, done) -> lane.read(
-                                Request.read("service", head.uri().substring(1), body, null),
-                                System.nanoTime(),
-                                response -> done.accept(Reply.of(response)))),
+                        ROOM_BYTES, "a few MiB", handler(lane, head.uri().substring(1))),
                 _ -> new Hanging(),
                 _ -> new Hanging());
         lanes = new Lanes(count, address, new HttpBudget(100, ROOM_BYTES), setup);
+    }
+
+    private static Route.Handler handler(HttpLane lane, String method) {
+        if (method.equals("update")) {
+            return (body, done) -> lane.parse(
+                    Request.update("service", method, body, null),
+                    parsed -> done.accept(Reply.json("parsed: " + parsed)));
+        }
+        return (body, done) -> lane.read(
+                Request.read("service", method, body, null),
+                System.nanoTime(),
+                response -> done.accept(Reply.of(response)));
     }
 
     @AfterEach
@@ -127,6 +135,16 @@ class LanesTest {
     }
 
     @Test
+    void anUpdateWhoseArgumentHangsGoesOnUnparsed() {
+        start(1, 200);
+
+        new Client().send("update", "").await("parsed: null");
+        new Client().send("update", "").await("parsed: null");
+
+        assertThat(runs).containsExactly("update");
+    }
+
+    @Test
     void newCodeGetsAnotherChance() {
         start(1, 200);
         new Client().send("hang", "<same>").await("over_budget");
@@ -188,8 +206,8 @@ class LanesTest {
             boolean first = !runs.contains(argument);
             runs.add(argument);
             running = request;
-            while (request.method().equals("hang") && !released) {
-                Thread.onSpinWait();
+            if (request.method().equals("hang")) {
+                hang();
             }
             running = null;
             String thread = "<" + Thread.currentThread().getName() + ">";
@@ -204,6 +222,19 @@ class LanesTest {
                 read.run();
             }
             return 1_000;
+        }
+
+        @Override
+        public Parsed parse(Request update) {
+            runs.add(update.method());
+            hang();
+            return new Parsed("service", 0, 0, update.argument(), 0, 0);
+        }
+
+        private void hang() {
+            while (!released) {
+                Thread.onSpinWait();
+            }
         }
 
         @Override

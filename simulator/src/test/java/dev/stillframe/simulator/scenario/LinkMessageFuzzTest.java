@@ -10,6 +10,7 @@ import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.host.MemoryDisk;
 import dev.stillframe.core.link.Tag;
+import dev.stillframe.core.read.Samples;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.MalformedException;
@@ -123,6 +124,10 @@ class LinkMessageFuzzTest {
         var suspicion = new Encoder();
         new Suspicion(1, Suspicion.Stage.RUNNING).write(suspicion);
         recent.put(Tag.SUSPICION, new ArrayDeque<>(List.of(new Sent(0, 1, suspicion.toBytes()))));
+        // Nor is any node busy enough to have reads for a rehearsal.
+        var samples = new Encoder();
+        new Samples(List.of(Request.read("back", "peek", new byte[] {'1'}, null))).write(samples);
+        recent.put(Tag.SAMPLES, new ArrayDeque<>(List.of(new Sent(4, 5, samples.toBytes()))));
         cluster.machine(0).replica().survey().poll();
         Machine blank = cluster.machine(3 + (cluster.awaitLeader(1).node() + 1) % 3);
         int trailing = (cluster.awaitLeader(0).node() + 1) % 3;

@@ -1,0 +1,39 @@
+package dev.stillframe.core.replica;
+
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.catalog.Catalog;
+import dev.stillframe.core.catalog.Shard;
+import dev.stillframe.core.ledger.StateKeys;
+import dev.stillframe.core.node.Node;
+import dev.stillframe.core.state.Snapshot;
+import dev.stillframe.core.wire.Encoder;
+import java.util.List;
+
+/**
+ * How hot and how large one shard is.
+ *
+ * @param updates the calls and messages that this node has logged for it, as its leader
+ * @param rows an estimate, which costs no walk of the tables
+ * @param bytes about the heap that its tables take
+ */
+public record ShardFigures(String shard, String service, long updates, long rows, long bytes) {
+    /** For each shard of the node's own group. */
+    static List<ShardFigures> of(Node node, Catalog catalog, Snapshot state) {
+        return catalog.shards().stream()
+                .filter(shard -> shard.group() == node.group())
+                .map(shard -> of(shard, node.counters().updatesOf(shard.name()), state))
+                .toList();
+    }
+
+    private static ShardFigures of(Shard shard, long updates, Snapshot state) {
+        long rows = 0;
+        long bytes = 0;
+        for (TableType table : shard.service().tables()) {
+            byte[] from = new Encoder(Long.BYTES).i64(shard.prefixOf(table)).toBytes();
+            byte[] to = StateKeys.after(from);
+            rows += state.estimateRows(from, to);
+            bytes += state.estimateBytes(from, to);
+        }
+        return new ShardFigures(shard.name(), shard.service().name(), updates, rows, bytes);
+    }
+}

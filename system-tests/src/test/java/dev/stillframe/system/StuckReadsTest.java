@@ -1,0 +1,66 @@
+package dev.stillframe.system;
+
+import static dev.stillframe.system.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.cluster.LocalCluster;
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.cluster.Limits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads that stay inside one call of the JDK for seconds. The limit on steps is raised, to stand for too low a price. */
+class StuckReadsTest {
+    private static final String SLOW = "(Read cx) { return \"Σ\".repeat(30_000).toLowerCase().length(); }";
+    private static final String[] SOON = {"Stillframe-Deadline-Ms", "300"};
+
+    @Test
+    void theyAreRefusedWhileTheNodeGoesOnUntilTooManyMakeItRestart(@TempDir Path dir) throws IOException {
+        var plan = TestCluster.plan(1, 1).withLimits(Limits.DEFAULTS.with(Limit.STEPS, Integer.MAX_VALUE));
+        try (var cluster = TestCluster.start(plan, dir)) {
+            cluster.admin()
+                    .deploy(
+                            TestJars.service(
+                                    "@Exposed public static int one" + SLOW + "@Exposed public static int two" + SLOW),
+                            1);
+            cluster.nodes.kill(0);
+            cluster.nodes.start(
+                    0,
+                    new LocalCluster.Options(
+                            192, true, List.of("-XX:TieredStopAtLevel=1", "-Dstillframe.stuckThreads=1")));
+            cluster.nodes.awaitReady(TestCluster.PATIENCE);
+            String started = "pid " + cluster.nodes.pid(0) + ",";
+            cluster.succeed(0, "update/cell-0/put", "{\"key\": \"a\", \"value\": \"1\"}");
+
+            assertThat(cluster.call(0, "read/shop/one", "", SOON).code()).isIn("over_budget", "deadline");
+            eventually(
+                    "its thread is given up", () -> log(cluster).contains("gave up on the thread that runs shop.one"));
+            assertThat(cluster.get(0, "/v1/health").statusCode()).isEqualTo(200);
+            assertThat(cluster.call(0, "read/shop/one", "", SOON).message()).contains("has kept a thread");
+
+            assertThat(cluster.call(0, "read/shop/two", "", SOON).code()).isIn("over_budget", "deadline");
+            eventually("the same process starts again", () -> log(cluster).split(started, -1).length == 3);
+            assertThat(log(cluster)).contains("restarting: 2 threads are stuck in service code");
+            cluster.nodes.awaitReady(TestCluster.PATIENCE);
+            assertThat(cluster.succeed(0, "read/cell-0/walk", "{\"keys\": [\"a\"]}")
+                            .body()
+                            .at("/result/values/a")
+                            .asText())
+                    .isEqualTo("1");
+        }
+    }
+
+    private static String log(TestCluster cluster) {
+        try {
+            return Files.readString(cluster.nodes.logFile(0));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
