@@ -14,8 +14,9 @@ import dev.stillframe.bench.run.PeerRun;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.ClusterPlan;
+import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.core.call.Consistency;
-import dev.stillframe.core.cluster.Topology;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
@@ -85,6 +86,16 @@ final class BenchCommand implements Callable<Integer> {
         @Option(names = "--replicas", paramLabel = "R", description = "Default: 7.")
         int replicas = 7;
 
+        @Option(names = "--readers", paramLabel = "N", description = "Default: as for init.")
+        @Nullable
+        Integer readers;
+
+        @Option(names = "--readers-apart", description = "Give no reader a vote.")
+        boolean readersApart;
+
+        @ArgGroup(exclusive = false)
+        TuningOptions tuning = new TuningOptions();
+
         @Option(names = "--heap-mb", paramLabel = "MB", description = "Each node's heap. Default: by the workload.")
         int heapMb;
 
@@ -96,8 +107,11 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     static final class Running {
-        @Option(names = "--cluster", required = true, paramLabel = "DIR", description = "Filled first, if need be.")
-        Path folder = Path.of("");
+        @Option(
+                names = "--cluster",
+                paramLabel = "DIR",
+                description = "Filled first, if need be. Default: $STILLFRAME_CLUSTER.")
+        Path folder = Path.of(System.getenv().getOrDefault("STILLFRAME_CLUSTER", ""));
 
         @Option(names = "--fill-only", description = "Deploy and fill, and play nothing.")
         boolean fillOnly;
@@ -130,6 +144,12 @@ final class BenchCommand implements Callable<Integer> {
         require(
                 (local == null ? 0 : 1) + (running == null ? 0 : 1) + (peer == null ? 0 : 1) <= 1,
                 "--cluster, --urls and the options for a new cluster exclude each other");
+        if (local == null && peer == null && running == null && System.getenv("STILLFRAME_CLUSTER") != null) {
+            running = new Running();
+        }
+        require(
+                running == null || !running.folder.toString().isEmpty(),
+                "the options for a running cluster need --cluster");
         requireWithin("--spread", spread, 1, MAX_SPREAD);
         ending.requireWritable();
         if (running != null && running.fillOnly) {
@@ -175,14 +195,15 @@ final class BenchCommand implements Callable<Integer> {
     private Results onLocal(Job job) {
         require(job.generator().of() == 1, "generators that share a run need --cluster");
         Local shape = Objects.requireNonNullElseGet(local, Local::new);
-        var topology = new Topology(shape.groups, shape.replicas);
-        requireWithin("--groups", shape.groups, 1, 1000);
-        requireWithin("--replicas", shape.replicas, 1, 99);
+        ClusterPlan plan = ClusterPlan.loopback(shape.groups, shape.replicas, 7000)
+                .withReaders(shape.readers)
+                .withReaderHosts(shape.readersApart ? List.of("127.0.0.1") : List.of());
         return new LocalRun(
-                        topology,
+                        shape.tls ? plan.withTls() : plan,
                         Objects.requireNonNullElse(spread, 1),
-                        shape.heapMb,
-                        shape.tls,
+                        new LocalCluster.Options(shape.heapMb, false)
+                                .withStoreMegabytes(shape.tuning.storeMegabytes())
+                                .withLinkDelayMicros(shape.tuning.linkDelayMicros()),
                         shape.keep,
                         new Footprint(Set.of(), false, anyNode),
                         progress)

@@ -2,7 +2,6 @@ package dev.stillframe.cli;
 
 import dev.stillframe.bench.run.HostRun;
 import dev.stillframe.cluster.ClusterException;
-import dev.stillframe.cluster.ClusterFolder;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -16,8 +15,8 @@ final class BenchHostCommand implements Callable<Integer> {
     @Mixin
     WorkloadOptions workload = new WorkloadOptions();
 
-    @Option(names = "--cluster", required = true, paramLabel = "DIR", description = "The cluster's folder.")
-    Path cluster = Path.of("");
+    @Mixin
+    ClusterOption cluster = new ClusterOption();
 
     @Option(names = "--host", required = true, paramLabel = "NAME", description = "As the cluster file spells it.")
     String host = "";
@@ -32,7 +31,10 @@ final class BenchHostCommand implements Callable<Integer> {
     @Option(names = "--spread", paramLabel = "N", description = "The one that Quillmarket is deployed with.")
     int spread = 1;
 
-    @Option(names = "--heap-mb", paramLabel = "MB", description = "Each node's heap. Default: by the scale.")
+    @Option(
+            names = "--heap-mb",
+            paramLabel = "MB",
+            description = "Each node's heap. Default: by the scale, or a lone node's own.")
     int heapMb;
 
     @Override
@@ -43,8 +45,7 @@ final class BenchHostCommand implements Callable<Integer> {
             throw new ClusterException("a host needs the generators' --start-at");
         }
         var progress = new PrintWriter(System.err, true, System.err.charset());
-        new HostRun(ClusterFolder.open(cluster), host, spread, heapMb, progress)
-                .run(workload.workload(), start, record);
+        new HostRun(cluster.open(), host, spread, heapMb, progress).run(workload.workload(), start, record);
         return 0;
     }
 }

@@ -182,7 +182,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private String jvmFlags(int node, Options own) {
-        var flags = new ArrayList<>(List.of("-Xmx" + own.heapMegabytes() + "m"));
+        List<String> flags =
+                new ArrayList<>(own.heapMegabytes() > 0 ? List.of("-Xmx" + own.heapMegabytes() + "m") : List.of());
         String host = folder.config().member(node).host();
         long nodes = folder.config().members().stream()
                 .filter(member -> member.host().equals(host))

@@ -38,7 +38,7 @@ public record HostRun(ClusterFolder folder, String host, int spread, int heapMb,
             throw new ClusterException("the run was to start at " + start + ", which has passed");
         }
         var topology = folder.config().topology();
-        int heap = heapMb > 0 ? heapMb : LocalRun.heapMb(workload, 0, topology, spread);
+        int heap = heapMb > 0 || nodes.size() == 1 ? heapMb : LocalRun.heapMb(workload, 0, topology, spread);
         try (var cluster = new LocalCluster(folder, new LocalCluster.Options(heap, true))) {
             nodes.forEach(cluster::start);
             progress.printf("started %d nodes; the run starts at %s%n", nodes.size(), start);

@@ -19,14 +19,13 @@ import java.util.OptionalInt;
 /**
  * The benchmark on a cluster of its own, on this machine and in a temporary folder.
  *
- * @param heapMb each node's, or 0 to go by the workload
+ * @param options the nodes'. A heap of 0 goes by the workload
  * @param keep whether to leave the folder, with the nodes' logs
  */
 public record LocalRun(
-        Topology topology,
+        ClusterPlan plan,
         int spread,
-        int heapMb,
-        boolean tls,
+        LocalCluster.Options options,
         boolean keep,
         Footprint footprint,
         PrintWriter progress) {
@@ -42,18 +41,29 @@ public record LocalRun(
 
     public Results run(Job job) {
         Path path = temporaryFolder();
-        ClusterPlan plan =
-                ClusterPlan.loopback(topology.groups(), topology.replicas(), FreePorts.find(2 * topology.nodes()));
-        ClusterFolder folder = (tls ? plan.withTls() : plan).create(path);
-        int heap = heapMb > 0 ? heapMb : heapMb(job.workload(), job.rate(), topology, spread);
+        Topology topology = plan.topology();
+        ClusterFolder folder = plan.withFirstPort(FreePorts.find(plan.ports())).create(path);
+        int heap = options.heapMegabytes() > 0
+                ? options.heapMegabytes()
+                : heapMb(job.workload(), job.rate(), topology, spread);
         var cluster = new LocalCluster(
-                folder, new LocalCluster.Options(heap, !job.workload().faults().isEmpty()));
+                folder,
+                new LocalCluster.Options(
+                        heap,
+                        !job.workload().faults().isEmpty(),
+                        options.jvmFlags(),
+                        options.storeMegabytes(),
+                        options.linkDelayMicros()));
         Thread onInterrupt = new Thread(() -> dismantle(cluster));
         Runtime.getRuntime().addShutdownHook(onInterrupt);
         try {
             progress.printf(
-                    "starting %d groups of %d, with %,d MB of heap each, in %s%n",
-                    topology.groups(), topology.replicas(), heap, path);
+                    "starting %d groups of %d and %d readers, with %,d MB of heap each, in %s%n",
+                    topology.groups(),
+                    topology.replicas(),
+                    folder.config().topology().readers().size(),
+                    heap,
+                    path);
             cluster.startAll();
             return new ClusterRun(folder, cluster.admin(), OptionalInt.of(spread), false, footprint, progress)
                     .run(job, Striker.ofAll(cluster.admin(), folder.config(), cluster))
