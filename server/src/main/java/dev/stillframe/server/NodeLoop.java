@@ -105,7 +105,8 @@ final class NodeLoop {
         var access = new Access(config);
         var reports = new Reports(
                 membership::config, self.id(), folder.data(), guard, this::gauges, this::calls, aside, loop);
-        var admin = new AdminRoutes(guard, reports, links::announce, options.allowFaults() ? this::inject : null);
+        var admin = new AdminRoutes(
+                guard, replica.hasGroup(), reports, links::announce, options.allowFaults() ? this::inject : null);
         var shared = new Shared(config.limits(), replica::likelyCatalog, access, loop, guard, reports, admin);
         httpBudget = new HttpBudget(
                 HttpBudget.connectionsWithin(heapBytes, Machine.descriptorsForClients()),

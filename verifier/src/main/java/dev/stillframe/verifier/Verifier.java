@@ -44,7 +44,7 @@ public final class Verifier {
     public Verifier(PublicKeys keys, Limits limits, List<byte[]> jars) {
         this.keys = keys;
         this.limits = limits;
-        this.releases = new Releases(keys.topology().groups(), jars);
+        this.releases = new Releases(keys.topology().foundingGroups(), jars);
     }
 
     /** Takes the keys and limits from a cluster file, which holds no secrets. */

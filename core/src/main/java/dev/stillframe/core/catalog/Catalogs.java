@@ -89,9 +89,14 @@ public final class Catalogs {
         return catalog;
     }
 
+    /** The code of the newest state, or null until it is loaded. */
+    public @Nullable Catalog current() {
+        return of(newest.get(deploymentKey));
+    }
+
     /** The code at the tip if it is loaded, or else the last that was used. A guess, until a frame confirms it. */
     public Catalog newest() {
-        return Objects.requireNonNullElse(of(newest.get(deploymentKey)), lastCatalog);
+        return Objects.requireNonNullElse(current(), lastCatalog);
     }
 
     /** A release whose jar is installed in this group, or null until it is loaded. */

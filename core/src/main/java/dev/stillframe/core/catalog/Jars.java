@@ -6,6 +6,7 @@ import dev.stillframe.core.state.WritableRows;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,13 @@ public final class Jars {
 
     public static byte[] key(Release release) {
         return jarKey(release.application(), release.version());
+    }
+
+    /** Whether a jar is the one that a key names. */
+    public static boolean belongsAt(byte[] key, byte[] jar) {
+        byte[] version = new Encoder().string(Release.versionOf(jar)).toBytes();
+        return key.length > version.length
+                && Arrays.equals(key, key.length - version.length, key.length, version, 0, version.length);
     }
 
     public static void store(WritableRows state, Release release, byte[] jar) {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.certify;
 
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Horizon;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
@@ -24,7 +25,7 @@ public final class Certifier {
         this.ledger = ledger;
         this.pulses = new Pulses(node, ledger, horizon, term);
         this.term = term;
-        this.reports = new Report[node.topology().replicas()];
+        this.reports = new Report[Topology.MOST_REPLICAS];
         this.agreed = new long[reports.length];
     }
 
@@ -40,7 +41,8 @@ public final class Certifier {
 
     /** Whether so many followers computed another digest that this leader's can never be certified. */
     public boolean isOutvoted() {
-        return differing.cardinality() >= node.topology().majority();
+        return differing.get(0, node.topology().voting()).cardinality()
+                >= node.topology().majority();
     }
 
     /** Certifies the newest committed height on which a majority agrees. A digest covers all heights before it. */
@@ -48,7 +50,7 @@ public final class Certifier {
         if (commitIndex <= ledger.certified().height()) {
             return;
         }
-        for (int replica = 0; replica < reports.length; replica++) {
+        for (int replica = 0; replica < node.topology().voting(); replica++) {
             Report report = reports[replica];
             if (report != null && report.tip().height() > agreed[replica]) {
                 compare(replica, report.tip());
@@ -75,7 +77,7 @@ public final class Certifier {
     }
 
     private long reachedByMajority(long[] values) {
-        long[] sorted = values.clone();
+        long[] sorted = Arrays.copyOf(values, node.topology().voting());
         Arrays.sort(sorted);
         return sorted[sorted.length - node.topology().majority()];
     }

@@ -1,26 +1,26 @@
 package dev.stillframe.core.frame;
 
+import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
-import java.util.Arrays;
 
 /** The newest leader that this node has heard of in each group. Soft state: being wrong costs time only. */
 public final class Leaders {
-    private final Topology topology;
+    private final Settings settings;
     private final int[] replicas;
     private final long[] terms;
     private long version = 1;
 
-    public Leaders(Topology topology) {
-        this.topology = topology;
-        this.replicas = new int[topology.groups()];
-        this.terms = new long[topology.groups()];
-        Arrays.setAll(replicas, group -> group % topology.replicas());
+    public Leaders(Settings settings) {
+        this.settings = settings;
+        this.replicas = new int[settings.groupRoom()];
+        this.terms = new long[replicas.length];
     }
 
     /** Notes that a node led its group in a term, and returns whether that is news. */
     public boolean learn(int node, long term) {
+        Topology topology = settings.topology();
         int group = topology.groupOf(node);
-        if (term <= terms[group]) {
+        if (!topology.isVoter(node) || term <= terms[group]) {
             return false;
         }
         terms[group] = term;
@@ -29,9 +29,10 @@ public final class Leaders {
         return true;
     }
 
-    /** The leader of {@link #term}, or a guess while that is 0. */
+    /** The leader of {@link #term}, or a guess while that is 0. A group that was removed has {@link Topology#NO_NODE}. */
     public int node(int group) {
-        return topology.node(group, replicas[group]);
+        Topology topology = settings.topology();
+        return topology.node(group, terms[group] == 0 ? topology.preferredLeader(group) : replicas[group]);
     }
 
     public long term(int group) {

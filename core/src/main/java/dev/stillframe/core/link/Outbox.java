@@ -59,8 +59,8 @@ public final class Outbox {
         this.clock = clock;
         this.patience = patience;
         this.counters = counters;
-        this.dueAt = new long[settings.topology().nodes()];
-        this.batches = new Encoder[settings.topology().nodes()];
+        this.dueAt = new long[settings.nodeRoom()];
+        this.batches = new Encoder[settings.nodeRoom()];
     }
 
     public void send(int node, LinkMessage message) {
@@ -73,6 +73,9 @@ public final class Outbox {
 
     /** On a busy node, lets the message wait a moment for a batch that goes there anyway. */
     public void sendSoon(int node, LinkMessage message) {
+        if (!settings.topology().hasNode(node)) {
+            return;
+        }
         boolean wasUrgent = urgent.get(node);
         boolean wasOpen = open.get(node);
         send(node, message);
@@ -93,7 +96,11 @@ public final class Outbox {
         send(route.detour(), route.detour() == route.node() ? message : Via.of(self, route.node(), message));
     }
 
+    /** What is sent to a node that has left is lost. */
     public void send(int node, Tag tag, Encoder body) {
+        if (!settings.topology().hasNode(node)) {
+            return;
+        }
         int next = router.next(node);
         Bypasses.Way way = next == node ? Bypasses.Way.DIRECT : bypasses.wayTo(node);
         if (way != Bypasses.Way.GRID) {

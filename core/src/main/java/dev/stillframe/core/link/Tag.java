@@ -34,6 +34,8 @@ public enum Tag {
     STALLED,
     ATTEST,
     ATTESTED,
+    ASK_CODE,
+    CODE_ROW,
     POLL,
     VITALS,
     HOP,

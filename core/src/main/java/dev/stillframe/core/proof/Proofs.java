@@ -2,29 +2,27 @@ package dev.stillframe.core.proof;
 
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.call.Response;
+import dev.stillframe.core.fetch.OwnRows;
 import dev.stillframe.core.frame.Tokens;
-import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's part in proofs, its own and other nodes'. It builds nothing until the first is asked for. */
 public final class Proofs {
-    private record Parts(Notary notary, Prover prover) {}
+    private record Parts(@Nullable Notary notary, Prover prover) {}
 
     private final Node node;
-    private final Ledger ledger;
+    private final @Nullable OwnRows own;
     private final Tokens tokens;
-    private final BooleanSupplier serving;
+
     private @Nullable Parts parts;
 
-    /** {@code serving} says whether this replica may answer from its own state. */
-    public Proofs(Node node, Ledger ledger, Tokens tokens, BooleanSupplier serving) {
+    /** {@code own} is null on a node with no vote, which attests nothing. */
+    public Proofs(Node node, @Nullable OwnRows own, Tokens tokens) {
         this.node = node;
-        this.ledger = ledger;
+        this.own = own;
         this.tokens = tokens;
-        this.serving = serving;
     }
 
     /** Adds a proof to the answer of a chain that was proving. {@code done} is called by the chain's deadline. */
@@ -37,7 +35,10 @@ public final class Proofs {
     }
 
     public void receive(int from, Attest attest) {
-        parts().notary.receive(from, attest);
+        Notary notary = parts().notary;
+        if (notary != null) {
+            notary.receive(from, attest);
+        }
     }
 
     public void receive(int from, Attested attested) {
@@ -46,7 +47,9 @@ public final class Proofs {
 
     public void turn() {
         if (parts != null) {
-            parts.notary.turn();
+            if (parts.notary != null) {
+                parts.notary.turn();
+            }
             parts.prover.turn();
         }
     }
@@ -54,7 +57,9 @@ public final class Proofs {
     private Parts parts() {
         if (parts == null) {
             Signer signer = new Signer(node.settings());
-            parts = new Parts(new Notary(node, ledger, signer, serving), new Prover(node, tokens, signer));
+            parts = new Parts(
+                    own == null ? null : new Notary(node, own.ledger(), signer, own.serving()),
+                    new Prover(node, tokens, signer));
         }
         return parts;
     }

@@ -70,7 +70,7 @@ final class Prover {
         this.node = node;
         this.tokens = tokens;
         this.signer = signer;
-        this.sources = new int[node.topology().groups()];
+        this.sources = new int[node.settings().groupRoom()];
         Arrays.fill(sources, node.settings().replica());
         // A late answer to an earlier run of this node must not match anything.
         this.nextId = node.host().random().nextLong();

@@ -5,6 +5,7 @@ import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.ledger.Header;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.time.Hello;
+import java.util.List;
 
 /**
  * How a starting node comes by a clock that it may stamp blocks with: from a running peer's prompt answer, or else, once
@@ -42,16 +43,17 @@ final class ClockSearch {
     /** Asks its own group and others from time to time, until the clock is settled. */
     void ask(boolean leading) {
         Topology topology = node.topology();
-        if (settled || topology.groups() == 1 || !node.timers().isDue(helloAt)) {
+        List<Integer> all = topology.groupNumbers();
+        if (settled || all.size() == 1 || !node.timers().isDue(helloAt)) {
             return;
         }
         helloAt = node.now() + HELLO_MICROS;
         node.timers().wakeAt(helloAt);
         Hello question = new Hello(node.now() + nonce, 0);
-        int groups = Math.min(topology.groups() - 1, leading ? GROUPS_A_LEADER_ASKS : 1);
-        int first = node.host().random().nextInt(topology.groups());
+        int groups = Math.min(all.size() - 1, leading ? GROUPS_A_LEADER_ASKS : 1);
+        int first = node.host().random().nextInt(all.size());
         for (int asked = 0; asked < groups; asked++) {
-            int group = (node.group() + 1 + (first + asked) % (topology.groups() - 1)) % topology.groups();
+            int group = all.get((all.indexOf(node.group()) + 1 + (first + asked) % (all.size() - 1)) % all.size());
             node.send(topology.node(group, node.host().random().nextInt(topology.replicas())), question);
         }
         for (int replica = 0; replica < topology.replicas(); replica++) {
@@ -82,7 +84,7 @@ final class ClockSearch {
      * plus the wall clock's account of the downtime, as far as the slow answers allow.
      */
     boolean settle(Header last) {
-        boolean onlyGroup = node.topology().groups() == 1;
+        boolean onlyGroup = node.topology().groupNumbers().size() == 1;
         settled |= onlyGroup && node.clock().isSet();
         if (!settled && (onlyGroup || node.timers().isDue(startedAt + LISTEN_MICROS))) {
             long downtime = Math.max(0, node.host().wallMicros() - last.tally().wallMicros());

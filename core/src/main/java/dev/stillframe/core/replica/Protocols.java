@@ -1,15 +1,13 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.backup.Pins;
-import dev.stillframe.core.feed.FeedServer;
+import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.feed.Feeds;
-import dev.stillframe.core.feed.TableServer;
 import dev.stillframe.core.fetch.Fetches;
 import dev.stillframe.core.fetch.OwnRows;
-import dev.stillframe.core.fetch.RowServer;
 import dev.stillframe.core.frame.Frames;
+import dev.stillframe.core.frame.Horizon;
+import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.frame.Tokens;
-import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.proof.Proofs;
 import dev.stillframe.core.read.Reads;
@@ -19,47 +17,61 @@ import dev.stillframe.core.submit.Updates;
 import dev.stillframe.core.survey.Survey;
 import dev.stillframe.core.work.ServiceJobs;
 import java.io.IOException;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** All that a replica runs, each part wired to those that it needs. */
+/** All that a node runs, each part wired to those that it needs. */
 final class Protocols {
     final ServiceJobs serviceJobs;
-    final Replication replication;
+    final Catalogs catalogs;
+
+    /** Null on a reader with no vote. */
+    final @Nullable Voter voter;
+
+    /** Null on a replica. */
+    final @Nullable BorrowedCode borrowed;
+
+    final Horizon horizon;
     final Tokens tokens;
     final Store store;
     final Feeds feeds;
-    final FeedServer feedServer;
-    final TableServer tableServer;
+
     final Fetches fetches;
-    final RowServer rowServer;
+
     final Submissions submissions;
     final Frames frames;
     final Updates updates;
 
     final Reads reads;
     final Proofs proofs;
-    final Pins pins;
+
     final Survey survey;
 
     Protocols(Node node) throws IOException {
         this.serviceJobs = new ServiceJobs(node);
-        this.replication = new Replication(node, serviceJobs);
+        Leaders leaders = new Leaders(node.settings());
+        this.horizon = new Horizon(node, leaders);
+        this.frames = new Frames(node, horizon);
+        this.voter = node.settings().hasGroup() ? new Voter(node, serviceJobs, leaders, horizon, frames) : null;
         this.store = Store.of(node.settings());
         this.survey = new Survey(node);
         this.tokens = new Tokens(node.settings().tokenSecret());
-        Ledger ledger = replication.ledger;
-        OwnRows own = new OwnRows(ledger, replication::isServing, replication.horizon::isInTouch);
+        OwnRows own = voter == null ? null : voter.rows;
         this.fetches = new Fetches(node, store, own);
-        this.submissions =
-                new Submissions(node, tokens, replication.leaders, replication.horizon, fetches::steadyReplica);
-        this.frames = replication.frames;
+        this.submissions = new Submissions(node, tokens, leaders, horizon, fetches::steadyReplica);
         this.feeds = new Feeds(node, store, frames);
-        this.feedServer = new FeedServer(node, ledger, replication.horizon, replication::isServing);
-        this.tableServer = new TableServer(node, ledger, replication::isServing);
-        this.updates = new Updates(node, serviceJobs, ledger, replication.catalogs, frames, tokens, submissions);
-        this.pins = new Pins(node, ledger, frames, replication::isServing);
-        this.proofs = new Proofs(node, ledger, tokens, replication::isServing);
-        this.rowServer = new RowServer(node, ledger, replication.horizon, replication::isServing);
-        this.reads = new Reads(
-                node, new Reads.Parts(store, frames, fetches, replication.catalogs, submissions, proofs, own));
+        LongPredicate knowsCodeAt;
+        if (voter == null) {
+            this.borrowed = new BorrowedCode(node, store);
+            this.catalogs = new Catalogs(node, borrowed);
+            knowsCodeAt = borrowed::isKnownAt;
+        } else {
+            this.borrowed = null;
+            this.catalogs = voter.replication.catalogs;
+            knowsCodeAt = voter.ledger::hasSealed;
+        }
+        this.updates = new Updates(node, serviceJobs, knowsCodeAt, catalogs, frames, tokens, submissions);
+        this.proofs = new Proofs(node, own, tokens);
+        this.reads = new Reads(node, new Reads.Parts(store, frames, fetches, catalogs, submissions, proofs, own));
     }
 }

@@ -15,7 +15,6 @@ import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.consensus.Raft;
 import dev.stillframe.core.host.Disk;
 import dev.stillframe.core.host.Host;
-import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.metrics.Counters;
 import dev.stillframe.core.node.Node;
@@ -26,17 +25,18 @@ import dev.stillframe.core.submit.Parsed;
 import dev.stillframe.core.survey.Survey;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One replica. A single thread calls every method, and callbacks run on that thread, perhaps before a call returns. */
+/** One node, with a vote or without. A single thread calls every method, and callbacks run on that thread, perhaps before a call returns. */
 public final class Replica {
     private static final long LONGEST_DRAIN_MICROS = 6_000_000;
     private static final long ADMIN_MICROS = 8_000_000;
 
     private final Node node;
     private final Protocols protocols;
-    private final Replication replication;
+    private final @Nullable Voter voter;
     private final Dispatcher dispatcher;
 
     private @Nullable Runnable drained;
@@ -45,11 +45,11 @@ public final class Replica {
     private Replica(Node node) throws IOException {
         this.node = node;
         this.protocols = new Protocols(node);
-        this.replication = protocols.replication;
+        this.voter = protocols.voter;
         this.dispatcher = new Dispatcher(node, protocols);
     }
 
-    /** WritableRows a new group's first state to an empty disk. Any other empty disk belongs to a blank replica. */
+    /** Writes a new group's first state to an empty disk. Any other empty disk belongs to a blank replica. */
     public static void format(Disk disk) throws IOException {
         Raft.format(disk);
     }
@@ -66,13 +66,16 @@ public final class Replica {
 
     /** Hears that a link closed or was refused. This only speeds up failover. */
     public void linkDown(int peer) {
+        if (!node.topology().hasNode(peer)) {
+            return;
+        }
         node.timers().refresh();
         node.router().linkDown(peer);
         protocols.feeds.linkDown(peer);
         protocols.submissions.linkDown(peer);
         protocols.reads.linkDown(peer);
-        if (node.topology().groupOf(peer) == node.group()) {
-            replication.raft.linkDown(node.topology().replicaOf(peer));
+        if (voter != null && node.topology().areSiblings(peer, node.self())) {
+            voter.replication.raft.linkDown(node.topology().replicaOf(peer));
         }
     }
 
@@ -83,36 +86,38 @@ public final class Replica {
     public void adopt(Topology later) {
         node.timers().refresh();
         node.settings().adopt(later);
-        replication.raft.regroup();
+        if (voter != null) {
+            voter.replication.raft.regroup();
+        }
     }
 
     /** Before the first turn, applies more of the log. Returns true once that is done, and its code is loaded or cannot be. */
     public boolean replay() {
         node.timers().refresh();
-        replication.applier.catchUp();
-        Ledger ledger = replication.ledger;
-        long next = ledger.tip().height() + 1;
-        boolean applied = next > replication.raft.lastIndex() || next < replication.raft.firstIndex();
-        return (applied && replication.catalogs.of(ledger.tip().state()) != null)
-                || replication.catalogs.problems().findAny().isPresent();
+        return voter().replication.replay();
     }
 
     /** The shards of other groups that have rows in this one. */
     public List<String> strayShards() {
-        return Strays.shards(catalog(), replication.ledger.tip().state(), node.group());
+        return Strays.shards(catalog(), voter().ledger.tip().state(), node.group());
     }
 
     /** What a new group starts with. */
     public byte[] founding() {
-        return Founding.of(replication.ledger.certified());
+        return Founding.of(voter().ledger.certified());
+    }
+
+    /** Without one it has no log, state or election to ask about. */
+    public boolean hasGroup() {
+        return voter != null;
     }
 
     public Footing footing() {
         return new Footing(
                 node.topology(),
                 node.settings().isReader(),
-                replication.raft.settledEpoch(),
-                replication.raft.isEmpty());
+                voter == null ? -1 : voter.replication.raft.settledEpoch(),
+                voter != null && voter.replication.raft.isEmpty());
     }
 
     /** Takes a client's call. {@code done} is called exactly once, by the deadline. */
@@ -161,7 +166,7 @@ public final class Replica {
     /** Checks a jar, and installs or upgrades it in every group. */
     public void deploy(byte[] jar, int spread, Consumer<Response> done) {
         new Deployer(node, protocols.submissions, protocols.tokens)
-                .deploy(jar, spread, replication.catalogs::spreadOf, done);
+                .deploy(jar, spread, protocols.catalogs::spreadOf, done);
     }
 
     /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */
@@ -173,7 +178,7 @@ public final class Replica {
     /** Passes an operator's command to the leader of a group, and gives its reply. */
     public void administer(int group, Command command, Consumer<Response> done) {
         node.timers().refresh();
-        if (group >= node.topology().groups()) {
+        if (!node.topology().hasGroup(group)) {
             done.accept(new Failure(Code.BAD_REQUEST, "there is no group " + Topology.groupName(group)));
         } else {
             protocols.submissions.submit(
@@ -193,11 +198,17 @@ public final class Replica {
             receive(node.self(), own, 0, own.length);
         }
         protocols.serviceJobs.turn();
-        replication.absorb(protocols.reads.inquiries());
-
-        protocols.feedServer.turn();
+        if (voter != null) {
+            voter.replication.absorb(protocols.reads.inquiries());
+            voter.feedServer.turn();
+            voter.rowServer.turn();
+            voter.pins.turn();
+        }
         protocols.feeds.turn();
-        protocols.rowServer.turn();
+        if (protocols.borrowed != null) {
+            protocols.borrowed.turn();
+            var _ = protocols.catalogs.current();
+        }
 
         protocols.reads.turn();
         if (protocols.reads.rehearsal().wantsTurns()) {
@@ -206,13 +217,15 @@ public final class Replica {
         protocols.updates.turn();
 
         protocols.proofs.turn();
-        protocols.pins.turn();
+
         protocols.submissions.turn();
         node.timers().refresh();
-        replication.emit();
+        if (voter != null) {
+            voter.replication.emit();
+        }
         protocols.frames.turn();
         protocols.reads.flush();
-        if (node.outbox().hasOwn() || replication.hasWork()) {
+        if (node.outbox().hasOwn() || (voter != null && voter.replication.hasWork())) {
             node.timers().wakeAt(node.now());
         }
         node.timers().wakeAt(node.outbox().flush());
@@ -235,14 +248,16 @@ public final class Replica {
     /** Begins a planned stop: hands over leadership, and finishes the calls under way. */
     public void drain(Runnable done) {
         node.timers().refresh();
-        replication.drain();
+        if (voter != null) {
+            voter.replication.drain();
+        }
         drained = done;
         drainUntil = node.now() + LONGEST_DRAIN_MICROS;
     }
 
     /** An operator's override: lets a bare majority of replicas that have not joined elect this one. */
     public void forceElection() {
-        replication.raft.forceElection();
+        voter().replication.raft.forceElection();
     }
 
     /** Whether it can serve calls by itself. */
@@ -257,7 +272,7 @@ public final class Replica {
 
     /** Gives out states for backups. */
     public Pins pins() {
-        return protocols.pins;
+        return voter().pins;
     }
 
     public Survey survey() {
@@ -266,18 +281,18 @@ public final class Replica {
 
     /** The newest code that it has loaded. */
     public Catalog catalog() {
-        return replication.catalogs.newest();
+        return protocols.catalogs.newest();
     }
 
     /** Any thread: that code, or some that it has just replaced. */
     public Catalog likelyCatalog() {
-        return replication.catalogs.latest();
+        return protocols.catalogs.latest();
     }
 
     /** Only a leader has any, so that a sum over nodes counts each shard once. */
     public List<ShardFigures> shardFigures() {
-        return replication.raft.isLeader()
-                ? ShardFigures.of(node, catalog(), replication.ledger.newestState())
+        return voter != null && voter.replication.raft.isLeader()
+                ? ShardFigures.of(node, catalog(), voter.ledger.newestState())
                 : List.of();
     }
 
@@ -300,18 +315,27 @@ public final class Replica {
      * them.
      */
     public byte[] log(long fromHeight, int maxBytes) {
-        return replication
+        return voter().replication
                 .applier
                 .history()
-                .toJsonLines(fromHeight, replication.ledger.certified().height(), maxBytes);
+                .toJsonLines(fromHeight, voter().ledger.certified().height(), maxBytes);
     }
 
     /** Its place in its group. Unlike {@link #status}, this starts nothing, not even the loading of an application. */
     @Override
     public String toString() {
+        if (voter == null) {
+            return "a reader";
+        }
+        Replication replication = voter.replication;
         int leader = replication.raft.leader();
-        return Statuses.role(replication) + " in term " + replication.raft.term() + " under "
+        return VoterStatuses.role(replication) + " in term " + replication.raft.term() + " under "
                 + (leader < 0 ? "no leader" : node.topology().nodeName(node.sibling(leader)));
+    }
+
+    /** For what callers ask only of a node that {@link #hasGroup}. */
+    private Voter voter() {
+        return Objects.requireNonNull(voter, "this node has no vote");
     }
 
     private void finishDraining() {
@@ -319,8 +343,7 @@ public final class Replica {
         if (done == null) {
             return;
         }
-        boolean handedOver = !replication.raft.isLeader()
-                || (node.topology().voting() == 1 && node.settings().replica() == 0);
+        boolean handedOver = voter == null || voter.replication.hasHandedOver();
         if ((handedOver && protocols.reads.count() + protocols.updates.count() == 0)
                 || node.timers().isDue(drainUntil)) {
             drained = null;

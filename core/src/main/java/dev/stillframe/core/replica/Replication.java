@@ -53,7 +53,7 @@ final class Replication implements Raft.Events {
     private boolean draining;
     private boolean abstaining;
 
-    Replication(Node node, ServiceJobs jobs) throws IOException {
+    Replication(Node node, ServiceJobs jobs, Leaders leaders, Horizon horizon, Frames frames) throws IOException {
         Checkpoints checkpoints = new Checkpoints(node.host());
         AppliedBlock base = Applier.blockOf(checkpoints.recover());
         this.node = node;
@@ -61,9 +61,9 @@ final class Replication implements Raft.Events {
         this.early = new EarlyCommands(node.memory());
         this.ledger = new Ledger(node.settings(), base);
         this.catalogs = new Catalogs(node, ledger);
-        this.leaders = new Leaders(node.topology());
-        this.horizon = new Horizon(node, leaders);
-        this.frames = new Frames(node, horizon);
+        this.leaders = leaders;
+        this.horizon = horizon;
+        this.frames = frames;
         this.reporter = new Reporter(node, ledger, horizon);
         this.reproducer = new Reproducer(node, ledger, catalogs, jobs);
         this.replies = new Replies(node, leaders, -1);
@@ -82,6 +82,21 @@ final class Replication implements Raft.Events {
     @Nullable
     Proposer proposer() {
         return proposer;
+    }
+
+    /** Whether it may stop without leaving its group to an election. */
+    boolean hasHandedOver() {
+        return !raft.isLeader()
+                || (node.topology().voting() == 1 && node.settings().replica() == 0);
+    }
+
+    /** Applies more of the log, and returns true once that is done, and its code is loaded or cannot be. */
+    boolean replay() {
+        applier.catchUp();
+        long next = ledger.tip().height() + 1;
+        boolean applied = next > raft.lastIndex() || next < raft.firstIndex();
+        return (applied && catalogs.of(ledger.tip().state()) != null)
+                || catalogs.problems().findAny().isPresent();
     }
 
     void drain() {
@@ -240,7 +255,7 @@ final class Replication implements Raft.Events {
     /** Whether consensus has committed more in this turn than was certified, which needs no message if it is alone. */
     boolean hasWork() {
         return certifier != null
-                && node.topology().replicas() == 1
+                && node.topology().voting() == 1
                 && !applier.isRebuilding()
                 && Math.min(raft.commitIndex(), ledger.tip().height())
                         > ledger.certified().height();

@@ -70,7 +70,7 @@ public final class Deployer {
             if (failures.stream().anyMatch(failure -> failure.code() != Code.NOT_FOUND)) {
                 done.accept(new Failure(
                         Code.OUTCOME_UNKNOWN, "not every group has finished with " + name + ", so drop it again"));
-            } else if (failures.size() == node.topology().groups()) {
+            } else if (failures.size() >= node.topology().groupNumbers().size()) {
                 done.accept(failures.getFirst());
             } else {
                 done.accept(new Answer(Json.object(out -> out.writeStringField("result", name))));
@@ -103,13 +103,14 @@ public final class Deployer {
     private void everywhere(Command command, long after, BiConsumer<List<Failure>, Long> then) {
         List<Long> stamps = new ArrayList<>();
         List<Failure> failures = new ArrayList<>();
-        for (int group = 0; group < node.topology().groups(); group++) {
+        List<Integer> groups = node.topology().groupNumbers();
+        for (int group : groups) {
             submissions.submit(group, command, after, node.now() + ROUND_MICROS, (response, stamp) -> {
                 stamps.add(stamp);
                 if (response instanceof Failure failure) {
                     failures.add(failure);
                 }
-                if (stamps.size() == node.topology().groups()) {
+                if (stamps.size() == groups.size()) {
                     then.accept(failures, Collections.max(stamps));
                 }
             });

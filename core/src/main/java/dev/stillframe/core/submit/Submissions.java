@@ -83,8 +83,8 @@ public final class Submissions {
         this.horizon = horizon;
         this.nextNumber = node.host().random().nextLong();
         this.traffic = new Traffic(node);
-        this.shunnedUntil = new long[node.topology().nodes()];
-        this.probeAt = new long[node.topology().groups()];
+        this.shunnedUntil = new long[node.settings().nodeRoom()];
+        this.probeAt = new long[node.settings().groupRoom()];
     }
 
     /** {@code done} is called once, by the deadline. */
@@ -140,7 +140,7 @@ public final class Submissions {
     public void turn() {
         List<Long> late = new ArrayList<>();
         open.forEach((number, submission) -> {
-            if (node.timers().isDue(submission.deadlineAt)) {
+            if (node.timers().isDue(submission.deadlineAt) || !node.topology().hasGroup(submission.group)) {
                 late.add(number);
             } else if (node.clock().isSet()) {
                 pursue(number, submission);
@@ -234,14 +234,16 @@ public final class Submissions {
     /** A replica that its own group reaches slowly, or not at all, goes there by way of another group's leader. */
     private Route routeTo(int target) {
         Topology topology = node.topology();
-        if (topology.groups() == 1
-                || topology.groupOf(target) != node.group()
+        List<Integer> groups = topology.groupNumbers();
+        if (groups.size() == 1
+                || !topology.areSiblings(target, node.self())
                 || target == node.self()
                 || horizon.isInTouch()) {
             return Route.direct(target);
         }
-        rotation = (rotation + 1) % (topology.groups() - 1);
-        return new Route(target, leaders.node((node.group() + 1 + rotation) % topology.groups()));
+        rotation = (rotation + 1) % (groups.size() - 1);
+        return new Route(
+                target, leaders.node(groups.get((groups.indexOf(node.group()) + 1 + rotation) % groups.size())));
     }
 
     private int wayBack(Route route) {

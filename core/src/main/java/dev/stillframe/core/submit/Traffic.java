@@ -20,7 +20,7 @@ final class Traffic {
 
     Traffic(Node node) {
         this.node = node;
-        this.sent = new int[node.topology().groups()];
+        this.sent = new int[node.settings().groupRoom()];
         this.sentBefore = new int[sent.length];
         this.settledAt = new long[sent.length];
     }
@@ -39,9 +39,9 @@ final class Traffic {
     /** Whether the leader would be flooded if every node were as busy as this one, and sent straight to it. */
     boolean isHot(int group) {
         return node.load().isPaced()
-                && sent.length >= LEAST_GROUPS
+                && node.topology().groupNumbers().size() >= LEAST_GROUPS
                 && (long) Math.max(sent[group], sentBefore[group])
-                                * node.topology().nodes()
+                                * node.topology().nodeNumbers().size()
                         > HOT_COMMANDS;
     }
 

@@ -9,7 +9,6 @@ import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.frame.Frames;
 import dev.stillframe.core.frame.Tokens;
-import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.wire.HeapBytes;
 import dev.stillframe.core.work.ServiceJobs;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes clients' updates: checks each, finds its shard, and submits it to that group's leader. */
@@ -40,24 +40,25 @@ public final class Updates {
 
     private final Node node;
     private final Parser parser;
-    private final Ledger ledger;
+    private final LongPredicate knowsCodeAt;
     private final Catalogs catalogs;
     private final Frames frames;
     private final Tokens tokens;
     private final Submissions submissions;
     private final List<Unplaced> unplaced = new ArrayList<>();
 
+    /** {@code knowsCodeAt} says whether the catalogs have heard of every deployment up to a frame. */
     public Updates(
             Node node,
             ServiceJobs jobs,
-            Ledger ledger,
+            LongPredicate knowsCodeAt,
             Catalogs catalogs,
             Frames frames,
             Tokens tokens,
             Submissions submissions) {
         this.node = node;
         this.parser = new Parser(node, jobs, catalogs);
-        this.ledger = ledger;
+        this.knowsCodeAt = knowsCodeAt;
         this.catalogs = catalogs;
         this.frames = frames;
         this.tokens = tokens;
@@ -133,7 +134,7 @@ public final class Updates {
     /** A refusal stands once this node knows that it came from the code which the caller may expect. */
     private void reconsider(Unplaced refused) {
         Open update = refused.update();
-        Catalog newest = catalogs.of(ledger.newestState());
+        Catalog newest = catalogs.current();
         if (newest != null && newest != refused.catalog()) {
             parse(update);
         } else if ((newest != null && isCurrent(update)) || refused.failure().code() == Code.OVERLOADED) {
@@ -150,7 +151,7 @@ public final class Updates {
     }
 
     private boolean isCurrent(Open update) {
-        return frames.isPrompt() && ledger.hasSealed(Math.max(frames.stable(), update.after()));
+        return frames.isPrompt() && knowsCodeAt.test(Math.max(frames.stable(), update.after()));
     }
 
     private long mostBytes() {
@@ -165,12 +166,12 @@ public final class Updates {
         return node.memory().hasRoom(bytes)
                 && (submissions.bytes() <= mostBytes
                         || submissions.bytes(group)
-                                <= mostBytes / node.topology().groups());
+                                <= mostBytes / node.topology().groupNumbers().size());
     }
 
     /** Loading code ends soon by itself. Catching up may take long, so the client had better try another node. */
     private long giveUpAt(Open update) {
-        boolean loading = catalogs.of(ledger.newestState()) == null;
+        boolean loading = catalogs.current() == null;
         return loading ? update.deadlineAt() : Math.min(update.deadlineAt(), update.arrivedAt() + CATCH_UP_MICROS);
     }
 

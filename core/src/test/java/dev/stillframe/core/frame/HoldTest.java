@@ -18,7 +18,7 @@ class HoldTest {
     private final StillHost host = new StillHost();
     private final Node node =
             Node.of(new Settings(TOPOLOGY, 0, Limits.DEFAULTS, new byte[1], new byte[1], 1 << 20), host);
-    private final SealTable table = new SealTable(node, new Leaders(TOPOLOGY));
+    private final SealTable table = new SealTable(node, new Leaders(node.settings()));
     private final Hold hold = leadFrom(10_000);
 
     @Test

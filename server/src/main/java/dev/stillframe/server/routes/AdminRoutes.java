@@ -11,6 +11,7 @@ import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.message.Triage;
 import dev.stillframe.core.submit.Command;
+import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
 import io.netty.handler.codec.http.HttpRequest;
@@ -27,14 +28,20 @@ public final class AdminRoutes {
 
     private final ReplicaGuard replica;
     private final Reports reports;
+    private final boolean hasGroup;
     private final Consumer<byte[]> rosters;
     private final @Nullable Consumer<Faults> faults;
 
     /** {@code faults} is null unless the node allows them. */
     public AdminRoutes(
-            ReplicaGuard replica, Reports reports, Consumer<byte[]> rosters, @Nullable Consumer<Faults> faults) {
+            ReplicaGuard replica,
+            boolean hasGroup,
+            Reports reports,
+            Consumer<byte[]> rosters,
+            @Nullable Consumer<Faults> faults) {
         this.replica = replica;
         this.reports = reports;
+        this.hasGroup = hasGroup;
         this.rosters = rosters;
         this.faults = faults;
     }
@@ -42,26 +49,34 @@ public final class AdminRoutes {
     Route route(String path, HttpRequest head) {
         return switch (path) {
             case "/v1/admin/status" -> get(head, (_, done) -> reports.status(done));
-            case "/v1/admin/log" -> log(head);
+            case "/v1/admin/log" -> ofVoter(log(head));
             case "/v1/admin/deploy" -> post(head, deploy(head));
             case "/v1/admin/drop" -> post(head, Route.withSmallBody(this::drop));
             case "/v1/admin/messages/list" -> triage(head, Triage.Verb.LIST);
             case "/v1/admin/messages/retry" -> triage(head, Triage.Verb.RETRY);
             case "/v1/admin/messages/drop" -> triage(head, Triage.Verb.DROP);
             case "/v1/admin/messages/skip" -> triage(head, Triage.Verb.SKIP);
-            case "/v1/admin/pin" -> pin(head);
-            case "/v1/admin/pinned" -> pinned(head);
+            case "/v1/admin/pin" -> ofVoter(pin(head));
+            case "/v1/admin/pinned" -> ofVoter(pinned(head));
             case "/v1/admin/roster" ->
                 post(head, new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
             case "/v1/admin/founding" ->
-                get(
+                ofVoter(get(
                         head,
                         (_, done) -> replica.run(
-                                it -> done.accept(new Reply(200, "application/octet-stream", it.founding()))));
-            case "/v1/admin/force-election" -> post(head, Route.withSmallBody((_, done) -> forceElection(done)));
+                                it -> done.accept(new Reply(200, "application/octet-stream", it.founding())))));
+            case "/v1/admin/force-election" ->
+                ofVoter(post(head, Route.withSmallBody((_, done) -> forceElection(done))));
             case "/v1/admin/faults" -> post(head, Route.withSmallBody((body, done) -> done.accept(inject(body))));
             default -> throw Routes.notFound(path);
         };
+    }
+
+    private Route ofVoter(Route route) {
+        if (!hasGroup) {
+            throw new Refusal(Code.BAD_REQUEST, "this node is a reader with no vote. Ask a replica of a group");
+        }
+        return route;
     }
 
     private Route log(HttpRequest head) {

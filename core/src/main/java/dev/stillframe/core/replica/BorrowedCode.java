@@ -1,0 +1,123 @@
+package dev.stillframe.core.replica;
+
+import dev.stillframe.core.catalog.Catalogs;
+import dev.stillframe.core.catalog.Deployment;
+import dev.stillframe.core.catalog.Jars;
+import dev.stillframe.core.node.Node;
+import dev.stillframe.core.store.Cursor;
+import dev.stillframe.core.store.Store;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that name and hold code, for a node with no group. The deployment comes from its store where that has it.
+ * Otherwise, and for jars, it asks replicas in turn until one answers.
+ */
+final class BorrowedCode implements Catalogs.NewestRows {
+    private static final long REFRESH_MICROS = 100_000;
+
+    /** A jar may be 16 MiB, so each further try waits longer, up to this. */
+    private static final long LONGEST_PATIENCE_MICROS = 3_200_000;
+
+    private static final int MOST_JARS = 16;
+
+    private static final class Wanted {
+        long askAt;
+        long patienceMicros = REFRESH_MICROS;
+        byte @Nullable [] jar;
+    }
+
+    private final Node node;
+    private final Cursor cursor;
+    private final byte[] deploymentKey = Deployment.key();
+    private final SequencedMap<ByteBuffer, Wanted> jars = new LinkedHashMap<>();
+    private byte @Nullable [] deployment;
+    private long stamp = -1;
+    private int group;
+    private long refreshAt;
+
+    BorrowedCode(Node node, Store store) {
+        this.node = node;
+        this.cursor = store.cursor();
+    }
+
+    /** Whether it has heard of every deployment up to a frame. */
+    boolean isKnownAt(long frame) {
+        return stamp >= frame || (look(group) && stamp >= frame);
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        if (Arrays.equals(key, deploymentKey)) {
+            return deployment;
+        }
+        Wanted wanted = jars.computeIfAbsent(ByteBuffer.wrap(key), _ -> new Wanted());
+        if (wanted.jar != null) {
+            jars.remove(ByteBuffer.wrap(key));
+        } else if (node.timers().isDue(wanted.askAt)) {
+            wanted.askAt = node.now() + wanted.patienceMicros;
+            wanted.patienceMicros = Math.min(2 * wanted.patienceMicros, LONGEST_PATIENCE_MICROS);
+            node.timers().wakeAt(wanted.askAt);
+            ask(key);
+        }
+        if (jars.size() > MOST_JARS) {
+            jars.pollFirstEntry();
+        }
+        return wanted.jar;
+    }
+
+    void receive(CodeRow row) {
+        Wanted wanted = jars.get(ByteBuffer.wrap(row.key()));
+        if (wanted != null && row.value() != null && Jars.belongsAt(row.key(), row.value())) {
+            wanted.jar = row.value();
+        } else if (Arrays.equals(row.key(), deploymentKey)) {
+            learn(row.value(), row.stamp());
+        }
+    }
+
+    /** It keeps to one group while that moves on, since groups' rows differ while a deployment or a move is under way. */
+    void turn() {
+        if (node.now() < refreshAt) {
+            return;
+        }
+        refreshAt = node.now() + REFRESH_MICROS;
+        for (int other : node.topology().groupNumbers()) {
+            group = cursor.sealed(other) > cursor.sealed(group) + 3 * REFRESH_MICROS ? other : group;
+        }
+        if (!look(group)) {
+            ask(deploymentKey);
+        }
+    }
+
+    /** Returns false if the store cannot tell. */
+    private boolean look(int source) {
+        long sealed = cursor.sealed(source);
+        Cursor.Found found =
+                sealed < 0 ? Cursor.Found.UNKNOWN : cursor.find(source, deploymentKey, deploymentKey.length, sealed);
+        switch (found) {
+            case FOUND ->
+                learn(Arrays.copyOfRange(cursor.buffer(), cursor.offset(), cursor.offset() + cursor.length()), sealed);
+            case ABSENT -> learn(null, sealed);
+            case UNKNOWN -> {}
+        }
+        return found != Cursor.Found.UNKNOWN;
+    }
+
+    private void learn(byte @Nullable [] row, long atStamp) {
+        if (atStamp > stamp) {
+            deployment = row;
+            stamp = atStamp;
+        }
+    }
+
+    private void ask(byte[] key) {
+        List<Integer> voters = node.topology().nodeNumbers().stream()
+                .filter(node.topology()::isVoter)
+                .toList();
+        node.send(voters.get(node.host().random().nextInt(voters.size())), new AskCode(key));
+    }
+}

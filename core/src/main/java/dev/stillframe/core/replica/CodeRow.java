@@ -1,0 +1,29 @@
+package dev.stillframe.core.replica;
+
+import dev.stillframe.core.ledger.AppliedBlock;
+import dev.stillframe.core.link.LinkMessage;
+import dev.stillframe.core.link.Tag;
+import dev.stillframe.core.wire.Decoder;
+import dev.stillframe.core.wire.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/** A row of a replica's certified state, and that state's stamp. */
+record CodeRow(byte[] key, long stamp, byte @Nullable [] value) implements LinkMessage {
+    static CodeRow of(AskCode ask, AppliedBlock certified) {
+        return new CodeRow(ask.key(), certified.stamp(), certified.state().get(ask.key()));
+    }
+
+    static CodeRow read(Decoder in) {
+        return new CodeRow(in.bytes(), in.i64(), in.optionalBytes());
+    }
+
+    @Override
+    public Tag tag() {
+        return Tag.CODE_ROW;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.bytes(key).i64(stamp).optionalBytes(value);
+    }
+}

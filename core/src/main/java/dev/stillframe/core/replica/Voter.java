@@ -1,0 +1,35 @@
+package dev.stillframe.core.replica;
+
+import dev.stillframe.core.backup.Pins;
+import dev.stillframe.core.feed.FeedServer;
+import dev.stillframe.core.feed.TableServer;
+import dev.stillframe.core.fetch.OwnRows;
+import dev.stillframe.core.fetch.RowServer;
+import dev.stillframe.core.frame.Frames;
+import dev.stillframe.core.frame.Horizon;
+import dev.stillframe.core.frame.Leaders;
+import dev.stillframe.core.ledger.Ledger;
+import dev.stillframe.core.node.Node;
+import dev.stillframe.core.work.ServiceJobs;
+import java.io.IOException;
+
+/** All that only a group's replica runs: its part in the group, and what serves the group's state to others. */
+final class Voter {
+    final Replication replication;
+    final Ledger ledger;
+    final OwnRows rows;
+    final FeedServer feedServer;
+    final TableServer tableServer;
+    final RowServer rowServer;
+    final Pins pins;
+
+    Voter(Node node, ServiceJobs jobs, Leaders leaders, Horizon horizon, Frames frames) throws IOException {
+        this.replication = new Replication(node, jobs, leaders, horizon, frames);
+        this.ledger = replication.ledger;
+        this.rows = new OwnRows(ledger, replication::isServing, horizon::isInTouch);
+        this.feedServer = new FeedServer(node, ledger, horizon, replication::isServing);
+        this.tableServer = new TableServer(node, ledger, replication::isServing);
+        this.rowServer = new RowServer(node, ledger, horizon, replication::isServing);
+        this.pins = new Pins(node, ledger, frames, replication::isServing);
+    }
+}

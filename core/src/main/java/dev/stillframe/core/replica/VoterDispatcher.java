@@ -1,0 +1,76 @@
+package dev.stillframe.core.replica;
+
+import dev.stillframe.core.certify.Pulse;
+import dev.stillframe.core.certify.Report;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.feed.AskPiece;
+import dev.stillframe.core.feed.Subscribe;
+import dev.stillframe.core.fetch.Fetch;
+import dev.stillframe.core.frame.Ask;
+import dev.stillframe.core.link.Route;
+import dev.stillframe.core.link.Tag;
+import dev.stillframe.core.message.Deliver;
+import dev.stillframe.core.message.Delivered;
+import dev.stillframe.core.message.Stalled;
+import dev.stillframe.core.node.Node;
+import dev.stillframe.core.propose.Proposer;
+import dev.stillframe.core.reproduce.Finding;
+import dev.stillframe.core.reproduce.Proposal;
+import dev.stillframe.core.submit.Forward;
+import dev.stillframe.core.time.Hello;
+import dev.stillframe.core.wire.Decoder;
+
+/** Hands on the messages that only a group's replica takes. */
+final class VoterDispatcher {
+    private VoterDispatcher() {}
+
+    static void dispatch(Node node, Voter voter, int from, Tag tag, Decoder in) {
+        Topology topology = node.topology();
+        Replication replication = voter.replication;
+        Proposer proposer = replication.proposer();
+        switch (tag) {
+            case RAFT -> replication.raft.receive(topology.replicaOf(from), in);
+            case TRANSFER -> replication.applier.transfer().receive(topology.replicaOf(from), in);
+            case PULSE -> replication.reporter.receive(Pulse.read(in));
+            case REPORT -> replication.receive(from, Report.read(in));
+            case ASK -> replication.receive(from, Ask.read(in, topology));
+            case PROPOSAL -> replication.reproducer.receive(from, Proposal.read(in));
+            case FINDING -> {
+                if (proposer != null) {
+                    proposer.receive(topology.replicaOf(from), Finding.read(in));
+                }
+            }
+            case FETCH -> voter.rowServer.fetch(from, Fetch.read(in));
+            case SUBSCRIBE -> voter.feedServer.receive(from, Subscribe.read(in));
+            case ASK_TABLES -> voter.tableServer.list(from);
+            case ASK_PIECE -> voter.tableServer.receive(from, AskPiece.read(in));
+            case FORWARD -> {
+                Forward forward = Forward.read(in, topology);
+                replication.receive(new Route(from, forward.detour()), forward);
+            }
+            case HELLO -> replication.clockSearch.receive(from, Hello.read(in));
+            case DELIVER -> {
+                if (proposer != null) {
+                    proposer.mail().receive(Deliver.read(in));
+                }
+            }
+            case STALLED -> {
+                if (proposer != null) {
+                    proposer.mail().receive(Stalled.read(in));
+                }
+            }
+            case DELIVERED -> {
+                if (proposer != null) {
+                    proposer.mail().receive(Delivered.read(in));
+                }
+            }
+            case ASK_CODE -> {
+                AskCode ask = AskCode.read(in);
+                if (replication.isServing()) {
+                    node.send(from, CodeRow.of(ask, voter.ledger.certified()));
+                }
+            }
+            default -> throw new IllegalArgumentException("nothing takes " + tag);
+        }
+    }
+}

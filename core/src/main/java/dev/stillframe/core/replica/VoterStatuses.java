@@ -1,0 +1,96 @@
+package dev.stillframe.core.replica;
+
+import dev.stillframe.core.catalog.Leftovers;
+import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.frame.Seals;
+import dev.stillframe.core.ledger.Ledger;
+import dev.stillframe.core.node.Node;
+import dev.stillframe.core.propose.Proposer;
+import dev.stillframe.core.state.Rows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** What a group's replica adds to a node's {@link Status}. */
+final class VoterStatuses {
+    private VoterStatuses() {}
+
+    static String role(Replication replication) {
+        return !replication.isServing() ? "recovering" : replication.raft.isLeader() ? "leader" : "follower";
+    }
+
+    static boolean isReady(Replication replication) {
+
+        return replication.isServing()
+                && replication.horizon.isInTouch()
+                && replication.ledger.hasSealed(replication.frames.stable() - Seals.IDLE_MICROS);
+    }
+
+    static void gauges(Voter voter, Map<String, Long> gauges) {
+        Replication replication = voter.replication;
+        Ledger ledger = replication.ledger;
+
+        gauges.put("feed_subscribers", (long) voter.feedServer.subscribers());
+        gauges.put("state_bytes", ledger.newestState().bytes());
+        gauges.put("snapshots", ledger.tip().height() - ledger.oldest().height() + 1);
+        gauges.put("unapplied_bytes", ledger.unappliedBytes());
+        gauges.put("snapshot_bytes", ledger.retainedBytes());
+        gauges.put("idempotency_bytes", ledger.tip().header().tally().keyBytes());
+        gauges.put("log_entries", replication.raft.lastIndex() - replication.raft.firstIndex() + 1);
+        gauges.put("last_update_height", replication.applier.history().lastUpdateHeight());
+        Proposer proposer = replication.proposer();
+        if (proposer != null) {
+            proposer.gauges(gauges::put);
+        }
+    }
+
+    static List<String> warnings(Node node, Replication replication) {
+        List<String> warnings = new ArrayList<>();
+        String waitingFor = replication.raft.waitingFor();
+        if (waitingFor != null) {
+            warnings.add(waitingFor);
+        }
+        if (replication.applier.hasDiverged()) {
+            warnings.add("its digest differed from its group's certificate, so it serves nothing until it has rebuilt");
+        } else if (replication.applier.transfer().isFetching()) {
+            warnings.add("it is taking its group's state from a peer");
+        }
+
+        Proposer proposer = replication.proposer();
+        if (proposer != null) {
+            proposer.hold()
+                    .silentGroups()
+                    .forEach(group -> warnings.add("it does not hear " + Topology.groupName(group)
+                            + ", so replies do not wait for it, and reads that touch both may be refused"));
+            proposer.warnings().forEach(warnings::add);
+            leftovers(replication.ledger.newestState()).distinct().forEach(warnings::add);
+        }
+        if (replication.ledger.tip().header().tally().keyBytes()
+                > node.settings().heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT) / 10 * 8) {
+            warnings.add("its idempotency keys are within a fifth of their limit ("
+                    + node.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT)
+                    + "), at which updates with new keys are refused");
+        }
+        if (replication.ledger.newestState().bytes()
+                > node.settings().heapShareBytes(Limit.STATE_HEAP_PERCENT) / 10 * 9) {
+            warnings.add("its state is within a tenth of the memory limit ("
+                    + node.limits().describe(Limit.STATE_HEAP_PERCENT) + ")");
+        }
+        return warnings;
+    }
+
+    private static Stream<String> leftovers(Rows state) {
+        Leftovers leftovers = Leftovers.of(state);
+        return leftovers.tables().stream()
+                .map(table -> table.dropped()
+                        ? "the removed table " + table + " is half deleted: `stillframe drop " + table
+                                + "` finishes that"
+                        : kept("rows of the removed table", table.toString()));
+    }
+
+    private static String kept(String what, String name) {
+        return "it keeps " + what + " " + name + ", until a version has it again or `stillframe drop " + name + "`";
+    }
+}
