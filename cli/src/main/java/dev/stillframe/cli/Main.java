@@ -31,6 +31,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DeployCommand.class,
             DropCommand.class,
             MessagesCommand.class,
+            MoveCommand.class,
             CallCommand.class,
             StatusCommand.class,
             LogCommand.class,

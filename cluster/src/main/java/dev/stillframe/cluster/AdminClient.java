@@ -150,7 +150,10 @@ public final class AdminClient implements AutoCloseable {
     JsonNode tellLeader(int node, int group, String path, String body) {
         try {
             return JSON.readTree(succeed(
-                    node, request(node, path + "?group=" + group).POST(BodyPublishers.ofString(body)), TIMEOUT));
+                    node,
+                    request(node, path + (path.contains("?") ? "&" : "?") + "group=" + group)
+                            .POST(BodyPublishers.ofString(body)),
+                    TIMEOUT));
         } catch (IOException e) {
             throw ClusterException.of("cannot read the reply of " + Topology.groupName(group), e);
         }

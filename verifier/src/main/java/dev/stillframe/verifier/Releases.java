@@ -35,7 +35,7 @@ final class Releases {
                 placements.add(placement(release, jar));
             }
         }
-        return new Catalog(placements);
+        return new Catalog(placements, deployment.homes());
     }
 
     private Placement placement(Release release, byte[] jar) throws InvalidProof {

@@ -69,14 +69,27 @@ final class Rerun implements Source {
         Request request =
                 Request.read(call.service(), call.method(), call.argument().getBytes(UTF_8), null);
         Chain.Opening bind = catalog -> Arguments.bind(request, catalog, settings.limits(), Chains.homeGroup(settings));
-        // Any release that knows the method will find its group, whose own release then takes over.
-        opening = catalogs.values().stream()
-                .filter(catalog -> binds(bind, catalog))
-                .findFirst()
-                .orElse(Catalog.EMPTY);
-        if (opening == Catalog.EMPTY) {
-            throw refused("no release that the proof names takes this call of " + call.service() + "." + call.method());
+        // Any release that knows the method will find its group, whose own release then takes over. But around a move
+        // some
+        // name a group that the read did not use.
+        InvalidProof first = null;
+        for (Catalog catalog : catalogs.values()) {
+            if (binds(bind, catalog)) {
+                try {
+                    return runFrom(catalog, bind, call, frame);
+                } catch (InvalidProof e) {
+                    first = first == null ? e : first;
+                }
+            }
         }
+        throw first != null
+                ? first
+                : refused("no release that the proof names takes this call of " + call.service() + "." + call.method());
+    }
+
+    private Chain runFrom(Catalog catalog, Chain.Opening bind, Proof.Call call, long frame) throws InvalidProof {
+        opening = catalog;
+        gap = null;
         Chains chains = new Chains(
                 settings, this, new Footprint(settings.heapBytes()), new Counters(), () -> 0, ServiceLog.STANDARD);
         Terms terms = new Terms(frame, Long.MAX_VALUE, Trail.outside(call.caller()), Budget.of(settings.limits()));

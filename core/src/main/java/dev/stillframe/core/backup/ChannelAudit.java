@@ -1,6 +1,7 @@
 package dev.stillframe.core.backup;
 
 import dev.stillframe.core.message.Channel;
+import dev.stillframe.core.move.Move;
 import dev.stillframe.core.state.Rows;
 import dev.stillframe.core.wire.MalformedException;
 import java.util.HashMap;
@@ -16,8 +17,12 @@ public final class ChannelAudit {
     private final Map<Channel, Long> received = new HashMap<>();
 
     public void add(Rows state) {
-        Channel.all(state).forEach(channel -> sent.put(channel, channel.backlog(state)));
-        Channel.allIncoming(state).forEach(channel -> received.put(channel, channel.received(state)));
+        Channel.all(state).stream()
+                .filter(channel -> !Move.isPartial(state, channel.from()))
+                .forEach(channel -> sent.put(channel, channel.backlog(state)));
+        Channel.allIncoming(state).stream()
+                .filter(channel -> !Move.isPartial(state, channel.to()))
+                .forEach(channel -> received.put(channel, channel.received(state)));
     }
 
     /**

@@ -8,6 +8,7 @@ import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Deployment;
 import dev.stillframe.core.catalog.Jars;
 import dev.stillframe.core.catalog.PastReleases;
+import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Settings;
@@ -205,6 +206,14 @@ public final class BlockRun {
                 addedBytes += adopt.bundle().length;
             }
             case Item.Enter enter -> regime = enter.regime();
+            case Item.Place place -> {
+                List<Release> releases =
+                        Deployment.of(draft.get(Deployment.key())).releases();
+                draft.put(Deployment.key(), new Deployment(releases, place.homes()).toBytes());
+                regime = new Regime(regime.version(), regime.epoch() + 1);
+                Item.write(place, shown);
+            }
+            case Item.Disown disown -> receipts.disown(disown.key());
             case Item.Prune prune -> prune.channel().prune(draft, prune.upTo());
             case Item.Install install -> {
                 Jars.store(draft, install.release(), install.jar());

@@ -1,5 +1,6 @@
 package dev.stillframe.core.block;
 
+import dev.stillframe.core.catalog.Homes;
 import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.ledger.Regime;
@@ -84,8 +85,14 @@ public sealed interface Item {
     /** Stores the value of a row of a moved shard's keyed {@link Shelf}. It serves retries from the next block on. */
     record Adopt(String shard, byte[] bundle) implements Item {}
 
+    /** Deletes a row of the keyed {@link Shelf} of a shard that is not this group's. */
+    record Disown(byte[] key) implements Item {}
+
+    /** Replaces the group's word on where shards lie. */
+    record Place(Homes homes) implements Item {}
+
     static Item read(Decoder in) {
-        return switch (in.below(13)) {
+        return switch (in.below(15)) {
             case 0 -> new Call(in.string(), in.string(), in.bytes(), in.string(), Identity.read(in), Inputs.read(in));
             case 1 -> new Delivery(Message.read(in), Inputs.read(in));
             case 2 -> new Prune(Channel.read(in), in.varint());
@@ -98,6 +105,8 @@ public sealed interface Item {
             case 10 -> new RaiseIds(in.varint());
             case 11 -> new Enter(Regime.read(in));
             case 12 -> new Adopt(in.string(), in.bytes());
+            case 13 -> new Disown(in.bytes());
+            case 14 -> new Place(Homes.read(in));
             default -> new Purge(in.i64(), in.below(Integer.MAX_VALUE));
         };
     }
@@ -125,6 +134,8 @@ public sealed interface Item {
             case RaiseIds raise -> out.u8(10).varint(raise.ids());
             case Enter enter -> enter.regime().write(out.u8(11));
             case Adopt adopt -> out.u8(12).string(adopt.shard()).bytes(adopt.bundle());
+            case Disown disown -> out.u8(13).bytes(disown.key());
+            case Place place -> place.homes().write(out.u8(14));
             case Purge purge -> out.u8(8).i64(purge.prefix()).varint(purge.rows());
         }
         if (item instanceof Update update) {

@@ -28,9 +28,10 @@ final class OldReceipts {
 
     static @Nullable Receipt find(Rows state, int group, String shard, Identity identity) {
         byte[] row = state.get(keyOf(shard, identity));
-        if (row == null) {
-            return null;
-        }
+        return row == null ? null : read(row, group);
+    }
+
+    static Receipt read(byte[] row, int group) {
         Decoder in = new Decoder(row);
         return new Receipt(
                 in.i64(), in.i64(), group, in.varint(), in.i64(), ReadFrame.readOptional(in), Result.read(in));

@@ -63,6 +63,14 @@ final class Receipts {
         store(new Shelf(shard, true), Bundle.withTime(bundle, runningMicros));
     }
 
+    void disown(byte[] key) {
+        byte[] bundle = state.get(key);
+        if (bundle != null) {
+            state.delete(key);
+            keyBytes -= Bundle.heapBytes(key, bundle);
+        }
+    }
+
     void storeGathered() {
         gathered.forEach((shelf, own) ->
                 store(shelf, Bundle.of(own.receipts, shelf.keyed(), shelf.keyed() ? runningMicros : own.expires)));

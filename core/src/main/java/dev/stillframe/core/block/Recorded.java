@@ -8,9 +8,11 @@ import dev.stillframe.core.call.Json;
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.call.Result;
 import dev.stillframe.core.catalog.Catalog;
+import dev.stillframe.core.catalog.Homes;
 import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.message.Letter;
 import dev.stillframe.core.message.Message;
@@ -21,6 +23,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,29 +51,35 @@ public record Recorded(long height, long stamp, byte[] updates, byte @Nullable [
     /** The releases whose jars it stored. */
     public List<Release> installs() {
         List<Release> releases = new ArrayList<>();
-        parse(releases::add);
+        parse(item -> {
+            if (item instanceof Item.Install install) {
+                releases.add(install.release());
+            }
+        });
         return releases;
     }
 
-    private List<Line> parse(Consumer<Release> installed) {
+    private List<Line> parse(Consumer<Item> other) {
         List<Line> lines = new ArrayList<>();
         for (Decoder in = new Decoder(updates); in.remaining() > 0; ) {
             Item item = Item.read(in);
             if (item instanceof Item.Update update) {
                 lines.add(new Line(lines.size(), update, Effect.read(in)));
-            } else if (item instanceof Item.Install install) {
-                installed.accept(install.release());
+            } else {
+                other.accept(item);
             }
         }
         return lines;
     }
 
     byte[] toJson(Catalog catalog, Limits limits) {
-        List<Line> lines = parse(_ -> {});
+        List<Item> others = new ArrayList<>();
+        List<Line> lines = parse(others::add);
         Values values = new Values(catalog, limits);
         return Json.object(out -> {
             out.writeNumberField("height", height);
             out.writeStringField("stamp", Long.toString(stamp));
+            writePlacement(others, out);
             for (boolean calls : new boolean[] {true, false}) {
                 out.writeArrayFieldStart(calls ? "updates" : "messages");
                 for (Line line : lines) {
@@ -81,6 +90,21 @@ public record Recorded(long height, long stamp, byte[] updates, byte @Nullable [
                 out.writeEndArray();
             }
         });
+    }
+
+    /** If the block changed the group's word on where shards lie, shows that for every shard that has ever moved. */
+    private static void writePlacement(List<Item> items, JsonGenerator out) throws IOException {
+        for (Item item : items.reversed()) {
+            if (item instanceof Item.Place place) {
+                out.writeObjectFieldStart("placement");
+                for (Map.Entry<String, Homes.Home> shard : place.homes().moved().entrySet()) {
+                    out.writeStringField(
+                            shard.getKey(), Topology.groupName(shard.getValue().group()));
+                }
+                out.writeEndObject();
+                return;
+            }
+        }
     }
 
     private static void write(Line line, Values values, JsonGenerator out) throws IOException {

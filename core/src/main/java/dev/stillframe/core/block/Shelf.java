@@ -6,7 +6,9 @@ import dev.stillframe.core.state.Rows;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 
 /**
  * One shard's receipts of one kind. They lie in {@link Bundle}s, whose keys go on with the height that stored them, so that the
@@ -30,6 +32,18 @@ public record Shelf(String shard, boolean keyed) {
     /** What the keys of its rows start with. */
     public byte[] prefix() {
         return spaceOf(keyed).key().string(shard).toBytes();
+    }
+
+    /** What to {@linkplain Item.Adopt adopt} for a group's row of idempotency keys, which may be of format 1. */
+    public static byte[] bundleOf(Entry row, int group) {
+        Decoder key = new Decoder(row.key());
+        if (key.u8() == 0 && key.u8() == StateKeys.Space.KEYED_BUNDLES.ordinal()) {
+            return row.value();
+        }
+        key.string();
+        SequencedMap<ReceiptId, Receipt> one = new LinkedHashMap<>();
+        one.put(ReceiptId.of(new Identity.Key(key.string(), 0, 0)), OldReceipts.read(row.value(), group));
+        return Bundle.of(one, true, 0);
     }
 
     /** Its first rows from a height on, and about {@code maxBytes} of them. */

@@ -1,5 +1,6 @@
 package dev.stillframe.core.block;
 
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.ledger.Overlay;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.message.Channel;
@@ -145,8 +146,9 @@ public final class Transaction implements WritableRows {
         postings.add(posting);
     }
 
-    long nextId() {
-        return ++ids;
+    long nextId(int group, Topology topology) {
+        ids = Ids.nextCount(ids, group, topology);
+        return Ids.of(ids, group, topology);
     }
 
     long ids() {

@@ -167,7 +167,7 @@ final class UpdateRun extends Run implements Update {
 
     @Override
     public long newId() {
-        return transaction.nextId() * topology.groups() + shard.group();
+        return transaction.nextId(shard.group(), topology);
     }
 
     @Override

@@ -11,14 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Deployment} whose code is loaded. */
 public final class Catalog {
-    public static final Catalog EMPTY = new Catalog(List.of());
+    public static final Catalog EMPTY = new Catalog(List.of(), Homes.NONE);
 
     private final List<Placement> placements;
+    private final Homes homes;
     private final Map<String, Shard> shards = new LinkedHashMap<>();
     private final Map<String, List<Shard>> services = new HashMap<>();
 
-    public Catalog(List<Placement> placements) {
-        this.placements = placements;
+    public Catalog(List<Placement> releases, Homes homes) {
+        this.placements = releases.stream().map(release -> release.with(homes)).toList();
+        this.homes = homes;
         for (Placement placement : placements) {
             placement.shards().forEach(shard -> shards.put(shard.name(), shard));
             placement
@@ -49,7 +51,13 @@ public final class Catalog {
         return shard;
     }
 
-    /** Whether a shard belongs to a release that this catalog runs. */
+    /** Where a shard lies, as far as this catalog knows. {@code otherwise} is for one that it has never heard of. */
+    public int groupOf(String name, int otherwise) {
+        Shard shard = shards.get(name);
+        return shard != null ? shard.group() : homes.groupOf(name, otherwise);
+    }
+
+    /** Whether a shard belongs to a release that this catalog runs, and lies where this catalog has it. */
     public boolean runs(Shard shard) {
         return placements.contains(shard.placement());
     }

@@ -7,6 +7,7 @@ import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.state.Rows;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class Catalogs {
     private static final Logger LOG = LoggerFactory.getLogger(Catalogs.class);
     private static final int SPARE_HEAP_PERCENT = 5;
+    private static final int MOST_CATALOGS = 64;
 
     /** The newest rows that a node has, of its own group or of one that it follows. */
     @FunctionalInterface
@@ -38,6 +40,9 @@ public final class Catalogs {
     private final byte[] deploymentKey = Deployment.key();
     private final LoadedReleases loaded;
     private final Map<ByteBuffer, Catalog> catalogs = new ConcurrentHashMap<>();
+    /** The rows of the last catalogs that were made, oldest first. Each move of a shard makes one. */
+    private final ArrayDeque<ByteBuffer> madeFor = new ArrayDeque<>();
+
     private final Set<Release> loading = new HashSet<>();
     private byte @Nullable [] lastRow;
     private volatile Catalog lastCatalog = Catalog.EMPTY;
@@ -81,8 +86,13 @@ public final class Catalogs {
             if (placements.size() < deployment.releases().size()) {
                 return null;
             }
-            catalog = new Catalog(placements);
+            catalog = new Catalog(placements, deployment.homes());
             catalogs.put(ByteBuffer.wrap(row), catalog);
+            madeFor.remove(ByteBuffer.wrap(row));
+            madeFor.add(ByteBuffer.wrap(row));
+            if (madeFor.size() > MOST_CATALOGS) {
+                catalogs.remove(madeFor.remove());
+            }
         }
         lastRow = row;
         lastCatalog = catalog;

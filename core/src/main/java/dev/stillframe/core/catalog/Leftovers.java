@@ -40,7 +40,7 @@ public record Leftovers(List<Table> tables, List<Service> services) {
         public static Service of(List<Shard> shards) {
             Shard first = shards.getFirst();
             return new Service(
-                    first.service().name(), shards.stream().map(Shard::name).toList(), first.group(), false);
+                    first.service().name(), shards.stream().map(Shard::name).toList(), first.firstGroup(), false);
         }
     }
 

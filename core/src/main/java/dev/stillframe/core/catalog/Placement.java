@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A loaded release, with its shards placed round-robin over the groups. */
+/** A loaded release, and its shards. They lie round-robin over the founding groups, but for those that have moved. */
 public final class Placement {
     private final Release release;
     private final Program program;
@@ -24,6 +24,25 @@ public final class Placement {
                             .mapToObj(index -> new Shard(this, service, index, groups))
                             .toList());
         }
+    }
+
+    private Placement(Placement same, Homes homes) {
+        this.release = same.release;
+        this.program = same.program;
+        for (ServiceType service : program.services()) {
+            shards.put(
+                    service,
+                    same.shardsOf(service).stream()
+                            .map(shard -> new Shard(this, shard, homes))
+                            .toList());
+        }
+    }
+
+    /** The same code, with its shards where one group believes them to be. */
+    public Placement with(Homes homes) {
+        return shards().allMatch(shard -> shard.group() == homes.groupOf(shard.name(), shard.firstGroup()))
+                ? this
+                : new Placement(this, homes);
     }
 
     public Release release() {

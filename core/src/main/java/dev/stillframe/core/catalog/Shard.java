@@ -16,22 +16,38 @@ public final class Shard {
     private final Placement placement;
     private final ServiceType service;
     private final int index;
+    private final int firstGroup;
     private final int group;
     private final String name;
     private final long[] tablePrefixes;
     private final Caller asCaller;
-    private final LongAdder calls = new LongAdder();
+    private final LongAdder calls;
 
     Shard(Placement placement, ServiceType service, int index, int groups) {
         this.placement = placement;
         this.service = service;
         this.index = index;
-        this.group = (service.firstSlot() + index) % groups;
+        this.firstGroup = (service.firstSlot() + index) % groups;
+        this.group = firstGroup;
         this.name = service.isSharded() ? service.name() + "-" + index : service.name();
         this.tablePrefixes = service.tables().stream()
                 .mapToLong(table -> StateKeys.tablePrefix(name, table.identity()))
                 .toArray();
         this.asCaller = new Caller.Inside(service.name());
+        this.calls = new LongAdder();
+    }
+
+    /** The same shard in another placement of its release. */
+    Shard(Placement placement, Shard same, Homes homes) {
+        this.placement = placement;
+        this.service = same.service;
+        this.index = same.index;
+        this.firstGroup = same.firstGroup;
+        this.group = homes.groupOf(same.name, firstGroup);
+        this.name = same.name;
+        this.tablePrefixes = same.tablePrefixes;
+        this.asCaller = same.asCaller;
+        this.calls = same.calls;
     }
 
     public Placement placement() {
@@ -52,6 +68,11 @@ public final class Shard {
 
     public int group() {
         return group;
+    }
+
+    /** Where it lies until it is moved. */
+    public int firstGroup() {
+        return firstGroup;
     }
 
     public String name() {

@@ -17,7 +17,7 @@ final class Paths {
         Invocation invocation = call.invocation;
         for (Call above = call.parent; above != null; above = above.parent) {
             if (above.invocation.method() == invocation.method()
-                    && above.invocation.shard() == invocation.shard()
+                    && above.invocation.shard().index() == invocation.shard().index()
                     && (!invocation.method().recursive() || hopOf(above).equals(hopOf(call)))) {
                 return true;
             }

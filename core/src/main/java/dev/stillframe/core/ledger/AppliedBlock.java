@@ -107,6 +107,11 @@ public final class AppliedBlock {
         return changes;
     }
 
+    /** What it did to receipts and message queues. */
+    public Changes internal() {
+        return internal;
+    }
+
     public Snapshot state() {
         if (state == null) {
             take(application().run(false));

@@ -32,6 +32,7 @@ public enum Tag {
     DELIVER,
     DELIVERED,
     STALLED,
+    SHARD_MOVE,
     ATTEST,
     ATTESTED,
     ASK_CODE,

@@ -1,6 +1,7 @@
 package dev.stillframe.core.message;
 
 import dev.stillframe.core.ledger.StateKeys;
+import dev.stillframe.core.move.Move;
 import dev.stillframe.core.state.Entry;
 import dev.stillframe.core.state.Rows;
 import dev.stillframe.core.state.WritableRows;
@@ -80,6 +81,11 @@ public record Channel(String from, String to) {
         return outgoing(state, backlog.pruned(), backlog.sent(), Long.MAX_VALUE).stream()
                 .map(row -> Message.read(new Decoder(row.value())).letter())
                 .toList();
+    }
+
+    /** An acknowledgement may come when the sender is being handed over, or has gone. */
+    public boolean mayPrune(Rows state, long upTo) {
+        return backlog(state).sent() >= upTo && !Move.isPaused(state, from);
     }
 
     /** Forgets the messages that the receiver has. */

@@ -1,14 +1,17 @@
 package dev.stillframe.core.message;
 
+import dev.stillframe.core.catalog.Homes;
 import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.ledger.Ledger;
+import dev.stillframe.core.move.Move;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.state.Entry;
 import dev.stillframe.core.state.Rows;
 import dev.stillframe.core.wire.Decoder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,15 +55,32 @@ public final class Courier {
     private final Leaders leaders;
     private final Map<Channel, Progress> busy = new LinkedHashMap<>();
     private final Map<Channel, Delivered> prunable = new LinkedHashMap<>();
+    private Homes homes = Homes.NONE;
 
     public Courier(Node node, Ledger ledger, Leaders leaders) {
         this.node = node;
         this.ledger = ledger;
         this.leaders = leaders;
+        rearranged();
+    }
+
+    /** Finds its channels anew, and where they lead, since a shard has moved. */
+    public void rearranged() {
         Rows state = ledger.tip().state();
+        homes = Homes.of(committed());
+        Map<Channel, Progress> before = new HashMap<>(busy);
+        busy.clear();
         for (Channel channel : Channel.all(state)) {
-            if (channel.backlog(state).count() > 0) {
-                posted(channel, channel.backlog(state).sent());
+            Channel.Backlog backlog = channel.backlog(state);
+            if (backlog.count() > 0 && !Move.isPaused(state, channel.from())) {
+                Progress progress = before.getOrDefault(channel, new Progress(node.now()));
+                progress.posted = backlog.sent();
+                if (progress.group != homes.groupOf(channel.to(), backlog.group())) {
+                    progress.cause = null;
+                    progress.sent = progress.delivered;
+                    progress.checkedHeight = 0;
+                }
+                busy.put(channel, progress);
             }
         }
     }
@@ -167,7 +187,7 @@ public final class Courier {
         Rows state = committed();
         Channel.Backlog backlog = channel.backlog(state);
         progress.checkedHeight = ledger.certified().height();
-        progress.group = backlog.group();
+        progress.group = homes.groupOf(channel.to(), backlog.group());
         progress.delivered = Math.max(progress.delivered, backlog.pruned());
         progress.sent = Math.max(progress.sent, progress.delivered);
         long upTo = progress.delivered + (progress.cause == null ? WINDOW_MESSAGES : 1);

@@ -2,6 +2,7 @@ package dev.stillframe.core.message;
 
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.ledger.StateKeys;
+import dev.stillframe.core.move.Move;
 import dev.stillframe.core.state.Rows;
 import dev.stillframe.core.state.WritableRows;
 import dev.stillframe.core.wire.Decoder;
@@ -16,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A group's {@link FailedMessage}s, and a row of totals for each shard that has any. */
 public final class FailedMessages {
     private static final byte[] FIRST = StateKeys.Space.FAILED.key().toBytes();
-    private static final byte[] FIRST_TOTAL =
-            StateKeys.Space.FAILED_TOTALS.key().toBytes();
+
     private static final int PAGE_BYTES = 1 << 20;
     private static final Pattern ID = Pattern.compile("([^:]+):([^:]+):(\\d{1,18})");
 
@@ -41,8 +41,9 @@ public final class FailedMessages {
     private FailedMessages() {}
 
     public static Totals totals(Rows state) {
-        return StateKeys.under(state, FIRST_TOTAL, Integer.MAX_VALUE).stream()
-                .map(row -> Totals.read(row.value()))
+        return shards(state).stream()
+                .filter(shard -> !Move.isPartial(state, shard))
+                .map(shard -> Totals.read(state.get(totalsKey(shard))))
                 .reduce(Totals.NONE, Totals::plus);
     }
 

@@ -9,6 +9,11 @@ public record Message(Channel channel, long sequence, int fromGroup, long stamp,
         return new Message(Channel.read(in), in.varint(), in.below(Integer.MAX_VALUE), in.i64(), Letter.read(in));
     }
 
+    /** The same message, whose sender may have moved since. */
+    public Message nowIn(int group) {
+        return group == fromGroup ? this : new Message(channel, sequence, group, stamp, letter);
+    }
+
     public void write(Encoder out) {
         letter.write(channel.write(out).varint(sequence).varint(fromGroup).i64(stamp));
     }

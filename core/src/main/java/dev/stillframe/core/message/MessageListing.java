@@ -2,6 +2,7 @@ package dev.stillframe.core.message;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.call.Json;
+import dev.stillframe.core.move.Move;
 import dev.stillframe.core.state.Rows;
 import java.io.IOException;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class MessageListing {
             out.writeArrayFieldStart("failed");
             for (FailedMessage failed : FailedMessages.after(state, null, MOST_LISTED)) {
                 Message message = failed.message();
+                if (Move.isPartial(state, message.channel().to())) {
+                    continue;
+                }
                 begin(failed.id(), message.channel(), message.letter().method(), stamp - failed.stamp(), out);
                 out.writeStringField("sender", message.letter().sender());
                 out.writeStringField("code", failed.failure().code().label());

@@ -32,6 +32,7 @@ public enum Counter {
     BLOCKS_CERTIFIED("blocks certified"),
     MESSAGES_HANDLED("messages that this leader ran or failed"),
     MESSAGES_FAILED("those of them that failed, and had no callback to tell"),
+    SHARDS_TAKEN_OVER("shards that moved to this leader's group"),
     TIMERS_FIRED("messages that this leader sent because their time had come"),
     CONFLICTS("chained updates tried again at a new frame"),
     RUNS_GIVEN_UP("runs of updates that passed the limit on processor time"),

@@ -12,7 +12,7 @@ import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.call.Result;
 import dev.stillframe.core.catalog.Catalog;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.move.Move;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.submit.Command;
 import dev.stillframe.core.submit.Parsed;
@@ -76,8 +76,16 @@ final class CallJob implements Job {
         if (key == null && ticket.attempt().expires() <= cut.run().expiredUpTo() && mayHaveRun) {
             throw new Refusal(Replies.expired());
         }
+        int home = cut.run().catalog().groupOf(request.service(), node.group());
+        if (home != node.group()) {
+            cut.whenLogged(() -> leading.replies().sendOn(ticket, home));
+            return true;
+        }
         if (ticket.deadlineAt() <= node.now()) {
             throw late();
+        }
+        if (Move.isPaused(cut.run().state(), request.service())) {
+            return false;
         }
         if (key != null) {
             Room.checkKeys(node.settings(), cut);
@@ -140,9 +148,6 @@ final class CallJob implements Job {
                 return null;
             }
             parsed = cut.guarded(subject, () -> Parsed.of(request, catalog, node.limits(), node.group()));
-        }
-        if (parsed.group() != node.group()) {
-            throw new Refusal(Code.UNAVAILABLE, request.service() + " is not in " + Topology.groupName(node.group()));
         }
         return parsed;
     }

@@ -18,6 +18,7 @@ import dev.stillframe.core.message.Message;
 import dev.stillframe.core.message.Stalled;
 import dev.stillframe.core.message.WaitingQueue;
 import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.move.Move;
 import dev.stillframe.core.node.Node;
 import java.util.List;
 import java.util.TreeMap;
@@ -122,6 +123,13 @@ final class InboxJob implements Job {
     /** It is over when the next message has not arrived. The sender repeats whatever came after a gap. */
     @Override
     public boolean attempt(Cut cut) {
+        boolean elsewhere = cut.run().catalog().groupOf(channel.to(), node.group()) != node.group();
+        if (elsewhere || Move.isPaused(cut.run().state(), channel.to())) {
+            trial = null;
+            cause = null;
+            // The sender hears where the shard has gone, and sends them there.
+            return elsewhere;
+        }
         long next = channel.received(cut.run().state()) + 1;
         queued.headMap(next).clear();
         for (; queued.containsKey(next); next++) {

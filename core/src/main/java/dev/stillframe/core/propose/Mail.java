@@ -58,13 +58,13 @@ public final class Mail {
         cut.whenLogged(() -> leading.courier().posted(channel, sequence));
     }
 
-    public void receive(Deliver deliver) {
-        leading.turnstile().pass(() -> take(deliver));
+    public void receive(int fromGroup, Deliver deliver) {
+        leading.turnstile().pass(() -> take(fromGroup, deliver));
     }
 
-    private void take(Deliver deliver) {
+    private void take(int fromGroup, Deliver deliver) {
         for (byte[] encoded : deliver.messages()) {
-            Message message = Message.read(new Decoder(encoded));
+            Message message = Message.read(new Decoder(encoded)).nowIn(fromGroup);
             if (message.sequence() <= message.channel().received(ledger.tip().state())) {
                 leading.acknowledgements().handled(message, ledger.tip().stamp());
                 continue;

@@ -5,6 +5,7 @@ import dev.stillframe.core.block.Item;
 import dev.stillframe.core.block.ReceiptIndex;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.consensus.Raft;
@@ -20,6 +21,8 @@ import dev.stillframe.core.link.Route;
 import dev.stillframe.core.message.Acknowledgements;
 import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Courier;
+import dev.stillframe.core.move.Mover;
+import dev.stillframe.core.move.Steps;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.read.Inquiries;
 import dev.stillframe.core.reproduce.Finding;
@@ -59,6 +62,7 @@ public final class Proposer {
     private final Turnstile turnstile = new Turnstile();
     private final Pipeline pipeline;
     private final Mail mail;
+    private final Mover mover;
     private final JobQueue chores = new JobQueue(this::ended);
     private final JobQueue updates = new JobQueue(this::ended);
 
@@ -121,6 +125,8 @@ public final class Proposer {
                 new Replies(node, parts.leaders(), raft.term()));
         this.pipeline = new Pipeline(leading, raft, events);
         this.mail = new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(job)));
+        var steps = new Steps((after, step, logged) -> turnstile.pass(() -> add(new StepJob(after, step, logged))));
+        this.mover = new Mover(node, ledger, parts.leaders(), steps, leading.courier()::rearranged);
     }
 
     public Replies replies() {
@@ -161,6 +167,23 @@ public final class Proposer {
             case Command.Activate activate -> new DeployJob(leading, rereads, ticket, activate.release(), null);
             case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
             case Command.Messages messages -> mail.jobFor(ticket, messages.triage());
+            case Command.MoveShard move ->
+                cut -> {
+                    try {
+                        cut.reply(
+                                ticket,
+                                mover.request(
+                                                cut.writes(),
+                                                cut.run().catalog(),
+                                                cut.stamp(),
+                                                move.shard(),
+                                                move.group())
+                                        .toAnswer());
+                    } catch (Refusal e) {
+                        cut.refuse(ticket, e.failure());
+                    }
+                    return true;
+                };
             case Command.Barrier _ ->
                 cut -> {
                     cut.want();
@@ -168,6 +191,10 @@ public final class Proposer {
                     return true;
                 };
         };
+    }
+
+    public Mover mover() {
+        return mover;
     }
 
     public Mail mail() {
@@ -211,6 +238,7 @@ public final class Proposer {
         leading.replies().turn(hold, ownSeal);
         leading.seals().turn();
         leading.acknowledgements().turn(ownSeal);
+        mover.turn();
         leading.courier().turn();
         boolean busy = jobCount() > 0
                 || leading.seals().wanted() > ledger.tip().stamp()
@@ -226,13 +254,14 @@ public final class Proposer {
     }
 
     public Stream<String> warnings() {
-        return mail.warnings();
+        return Stream.concat(mover.warnings(), mail.warnings());
     }
 
     public void gauges(BiConsumer<String, Long> gauge) {
         gauge.accept("jobs", (long) jobCount());
         gauge.accept("unlogged_blocks", (long) pipeline.size());
         gauge.accept("held_replies", (long) leading.replies().heldCount());
+        gauge.accept("moving_shards", (long) mover.count());
         mail.gauges(gauge);
     }
 
@@ -331,7 +360,11 @@ public final class Proposer {
     }
 
     private static void finish(Cut cut, Map<Channel, Long> prunes) {
-        prunes.forEach((channel, upTo) -> cut.add(new Item.Prune(channel, upTo)));
+        prunes.forEach((channel, upTo) -> {
+            if (channel.mayPrune(cut.run().state(), upTo)) {
+                cut.add(new Item.Prune(channel, upTo));
+            }
+        });
         cut.finish();
     }
 

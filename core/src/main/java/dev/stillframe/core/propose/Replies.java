@@ -5,6 +5,7 @@ import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Response;
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Hold;
 import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.link.Route;
@@ -109,7 +110,13 @@ public final class Replies {
     }
 
     void refuse(Ticket ticket, Failure failure) {
-        reply(takenFor(ticket), 0, failure, null);
+        reply(takenFor(ticket), 0, failure, null, Topology.NO_GROUP);
+    }
+
+    /** Refuses an update whose shard is not here, and names the group to ask next. */
+    void sendOn(Ticket ticket, int group) {
+        var failure = new Failure(Code.UNAVAILABLE, "the shard has moved to " + Topology.groupName(group));
+        reply(takenFor(ticket), 0, failure, null, group);
     }
 
     /** Replies once every group has sealed the stamp. */
@@ -178,12 +185,12 @@ public final class Replies {
     }
 
     private void release(Held reply) {
-        reply(reply.taken(), reply.stamp(), reply.response(), reply.place());
+        reply(reply.taken(), reply.stamp(), reply.response(), reply.place(), Topology.NO_GROUP);
     }
 
-    private void reply(Taken command, long stamp, Response response, Settled.@Nullable Place place) {
+    private void reply(Taken command, long stamp, Response response, Settled.@Nullable Place place, int movedTo) {
         Ticket ticket = Objects.requireNonNull(command.waiting);
-        Settled settled = new Settled(ticket.attempt(), term, stamp, response, place);
+        Settled settled = new Settled(ticket.attempt(), term, stamp, response, place, movedTo);
         node.outbox().send(ticket.route(), settled);
         command.waiting = null;
         command.reply = response instanceof Answer answer && answer.json().length > MOST_KEPT_BYTES ? null : settled;

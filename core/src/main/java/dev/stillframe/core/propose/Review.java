@@ -14,6 +14,7 @@ import dev.stillframe.core.message.FailedMessage;
 import dev.stillframe.core.message.FailedMessages;
 import dev.stillframe.core.message.Letter;
 import dev.stillframe.core.message.Timer;
+import dev.stillframe.core.move.Move;
 import dev.stillframe.core.state.Rows;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -46,6 +47,7 @@ final class Review {
         var review = new Review(catalog, state, next);
         review.checkCode();
         review.checkLeftovers();
+        review.checkMoves();
         if (review.obstacles.isEmpty() && !activating) {
             review.checkMemory(settings.heapBytes() / 3);
             review.checkRows();
@@ -84,6 +86,13 @@ final class Review {
                     + (others >> 20) + " MiB, and a node has room for " + (mostBytes >> 20)
                     + " MiB; keep large data in a Table, or give the nodes more heap");
         }
+    }
+
+    /** A move copies the tables that its shard had when it began, to a group that runs the same code. */
+    private void checkMoves() {
+        Move.all(state).stream()
+                .filter(move -> move.phase() != Move.Phase.PURGING)
+                .forEach(move -> obstacles.add(move.describe() + "; deploy when that is done"));
     }
 
     private void checkLeftovers() {

@@ -53,7 +53,9 @@ final class Room {
             long bytes = queue.getValue().stream()
                     .mapToLong(posting -> posting.letter().bytes())
                     .sum();
-            boolean alive = cut.sealOf(backlog.group()) >= cut.stamp() - limits.micros(Limit.HOLD_MS);
+            boolean alive =
+                    cut.sealOf(cut.run().catalog().groupOf(queue.getKey().to(), backlog.group()))
+                            >= cut.stamp() - limits.micros(Limit.HOLD_MS);
             int slack = sender == Sender.CLIENT ? 1 : sender == Sender.STUCK_HANDLER && alive ? Integer.MAX_VALUE : 2;
             checkQueue(queue.getKey(), backlog.count(), queue.getValue().size(), Limit.QUEUED_MESSAGES, limits, slack);
             checkQueue(queue.getKey(), backlog.bytes(), bytes, Limit.QUEUED_MESSAGE_BYTES, limits, slack);

@@ -6,6 +6,7 @@ import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.FailedMessage;
 import dev.stillframe.core.message.FailedMessages;
 import dev.stillframe.core.message.Triage;
+import dev.stillframe.core.move.Move;
 import dev.stillframe.core.state.Rows;
 import java.util.List;
 import java.util.stream.Stream;
@@ -55,7 +56,9 @@ final class TriageJob implements Job {
                 last = page.getLast();
                 return false;
             }
-            FailedMessages.shards(state).forEach(shard -> FailedMessages.clearDiscarded(cut.writes(), shard));
+            FailedMessages.shards(state).stream()
+                    .filter(shard -> !Move.isPaused(state, shard))
+                    .forEach(shard -> FailedMessages.clearDiscarded(cut.writes(), shard));
         }
         cut.reply(ticket, counted(count));
         return true;
@@ -63,9 +66,12 @@ final class TriageJob implements Job {
 
     /** A retry is a new message from the shard to itself, whose letter still names the first sender. */
     private void settle(Cut cut, FailedMessage failed) {
+        String shard = failed.message().channel().to();
+        if (Move.isPaused(cut.run().state(), shard)) {
+            return;
+        }
         FailedMessages.remove(cut.writes(), failed);
         if (triage.verb() == Triage.Verb.RETRY) {
-            String shard = failed.message().channel().to();
             Mail.post(
                     leading,
                     cut,

@@ -12,6 +12,7 @@ import dev.stillframe.core.link.Tag;
 import dev.stillframe.core.message.Deliver;
 import dev.stillframe.core.message.Delivered;
 import dev.stillframe.core.message.Stalled;
+import dev.stillframe.core.move.MoveNote;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.propose.Proposer;
 import dev.stillframe.core.reproduce.Finding;
@@ -51,7 +52,12 @@ final class VoterDispatcher {
             case HELLO -> replication.clockSearch.receive(from, Hello.read(in));
             case DELIVER -> {
                 if (proposer != null) {
-                    proposer.mail().receive(Deliver.read(in));
+                    proposer.mail().receive(topology.groupOf(from), Deliver.read(in));
+                }
+            }
+            case SHARD_MOVE -> {
+                if (proposer != null) {
+                    proposer.mover().receive(MoveNote.read(in));
                 }
             }
             case STALLED -> {

@@ -23,18 +23,20 @@ import org.jspecify.annotations.Nullable;
  *     knows that no earlier term's copy took effect
  * @param response for a client's update that ran, only its result or what it threw
  * @param place where that update ran, from which the sender writes the rest of the reply
+ * @param movedTo the group to ask instead, if it was refused because its shard is not here, or {@link Topology#NO_GROUP}
  */
 public record Settled(
         Identity.Attempt attempt,
         long term,
         long stamp,
         Response response,
-        @Nullable Place place) implements LinkMessage {
+        @Nullable Place place,
+        int movedTo) implements LinkMessage {
     /** An update's group and height, and where its reads ran if it made any. */
     public record Place(int group, long height, @Nullable ReadFrame reads) {}
 
     public Settled(Identity.Attempt attempt, long term, long stamp, Response response) {
-        this(attempt, term, stamp, response, null);
+        this(attempt, term, stamp, response, null, Topology.NO_GROUP);
     }
 
     public static Settled read(Decoder in) {
@@ -43,7 +45,8 @@ public record Settled(
                 in.varint(),
                 in.i64(),
                 Response.read(in),
-                in.bool() ? new Place(in.below(Topology.MOST_GROUPS), in.varint(), ReadFrame.readOptional(in)) : null);
+                in.bool() ? new Place(in.below(Topology.MOST_GROUPS), in.varint(), ReadFrame.readOptional(in)) : null,
+                in.below(Topology.MOST_GROUPS + 1) - 1);
     }
 
     @Override
@@ -58,6 +61,7 @@ public record Settled(
         if (place != null) {
             ReadFrame.writeOptional(place.reads(), out.varint(place.group()).varint(place.height()));
         }
+        out.varint(movedTo + 1L);
     }
 
     /** What the client is told. */

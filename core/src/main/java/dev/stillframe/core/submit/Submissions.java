@@ -119,8 +119,24 @@ public final class Submissions {
         Submission submission = open.get(settled.attempt().number());
         if (submission != null && (settled.stamp() > 0 || settled.term() == submission.term)) {
             traffic.settled(submission.group);
-            end(settled.attempt().number(), settled.reply(tokens), settled.stamp());
+            if (node.topology().hasGroup(settled.movedTo())) {
+                sendOn(settled.attempt().number(), submission, settled.movedTo());
+            } else {
+                end(settled.attempt().number(), settled.reply(tokens), settled.stamp());
+            }
         }
+    }
+
+    /**
+     * Makes a new attempt in the group that a shard has moved to. The old group keeps the receipts of attempts, so none has run
+     * there. Those of idempotency keys went with the shard, so only the new group can tell.
+     */
+    private void sendOn(long number, Submission old, int group) {
+        var next = new Submission(group, old.command, old.after, old.deadlineAt, old.done);
+        next.earlierInDoubt =
+                old.command instanceof Command.Call call && call.request().idempotencyKey() != null;
+        open.remove(number);
+        open.put(nextNumber++, next);
     }
 
     public void receive(Redirect redirect) {

@@ -13,14 +13,14 @@ public final class Checker {
 
     public static Verdict check(History history) {
         Verdict verdict = new Verdict();
-        Logs logs = new Logs(history.blocks(), verdict);
+        Logs logs = new Logs(history.setup(), history.blocks(), verdict);
         Tokens tokens = new Tokens(history.operations());
         Mail mail = new Mail(verdict);
         Cells cells = new Replay(history.setup(), logs, mail, verdict).run();
         List<Execution> executions = new UpdateRules(history, tokens, verdict).match(logs);
         new ReadRules(history.setup(), logs, cells, tokens, verdict).check(history.operations());
         new RealTimeRules(history, tokens, verdict).check(executions);
-        new FailureRules(history, tokens, mail, verdict).check();
+        new FailureRules(history, logs.holders(), tokens, mail, verdict).check();
         return verdict;
     }
 }

@@ -32,6 +32,7 @@ final class FailureRules {
 
     private final History history;
     private final Setup setup;
+    private final Holders holders;
     private final Tokens tokens;
     private final Mail mail;
     private final Verdict verdict;
@@ -40,7 +41,8 @@ final class FailureRules {
     private final List<Overwork> overwork;
     private final Map<List<String>, Set<Argument>> argumentsByKey = new HashMap<>();
 
-    FailureRules(History history, Tokens tokens, Mail mail, Verdict verdict) {
+    FailureRules(History history, Holders holders, Tokens tokens, Mail mail, Verdict verdict) {
+        this.holders = holders;
         this.history = history;
         this.tokens = tokens;
         this.mail = mail;
@@ -90,7 +92,7 @@ final class FailureRules {
                 && call.deadlineMicros() >= FAIR_DEADLINE_MICROS
                 && Stream.concat(Stream.of(call.cell()), call.argument().reach())
                         .filter(cell -> !cell.equals(Step.NOWHERE))
-                        .allMatch(cell -> calm.groups().contains(setup.groupOf(cell)));
+                        .allMatch(cell -> calm.groups().containsAll(holders.ever(cell)));
     }
 
     private boolean mayHaveBeenShed(Operation refused) {
@@ -107,12 +109,12 @@ final class FailureRules {
     /** Whether the logs show the queue that it sends to full, between a little before the call and just after it. */
     private boolean mayHaveMetAFullQueue(Operation refused) {
         String receiver = refused.call().argument().receiver();
-        String group = setup.groupOf(refused.call().cell());
+        Set<String> groups = holders.ever(refused.call().cell());
         long fromStamp = 0;
         long toStamp = Long.MAX_VALUE;
         for (Operation other : history.operations()) {
             if (other.reply() instanceof Reply.Answered answer
-                    && answer.frame().heights().containsKey(group)) {
+                    && answer.frame().heights().keySet().containsAll(groups)) {
                 Call call = other.call();
                 if (other.span().toMicros() < refused.span().fromMicros() - RECEIPT_MICROS) {
                     fromStamp = Math.max(fromStamp, answer.frame().stamp());

@@ -2,6 +2,7 @@ package dev.stillframe.history.check;
 
 import dev.stillframe.history.Block;
 import dev.stillframe.history.Frame;
+import dev.stillframe.history.Setup;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,8 +16,9 @@ import java.util.stream.Stream;
 final class Logs {
     private final Map<String, NavigableMap<Long, Block>> byStamp = new HashMap<>();
     private final List<Block> inOrder;
+    private final Holders holders;
 
-    Logs(List<Block> blocks, Verdict verdict) {
+    Logs(Setup setup, List<Block> blocks, Verdict verdict) {
         Map<String, Block> last = new HashMap<>();
         blocks.stream().sorted(Comparator.comparingLong(Block::height)).forEach(block -> {
             Block previous = last.put(block.group(), block);
@@ -26,15 +28,20 @@ final class Logs {
             byStamp.computeIfAbsent(block.group(), _ -> new TreeMap<>()).put(block.stamp(), block);
         });
         inOrder = blocks.stream().sorted(Comparator.comparingLong(Block::stamp)).toList();
+        holders = new Holders(setup, inOrder);
+    }
+
+    Holders holders() {
+        return holders;
     }
 
     List<Block> inOrder() {
         return inOrder;
     }
 
-    /** Whether a frame names each of these groups, and every height that it names is the sealed one for its stamp. */
-    boolean bearOut(Frame frame, Stream<String> groups) {
-        return groups.allMatch(frame.heights()::containsKey)
+    /** Whether a frame names a holder of each of these cells, and every height that it names is the sealed one for its stamp. */
+    boolean bearOut(Frame frame, Stream<String> cells) {
+        return cells.allMatch(cell -> holders.at(cell, frame.stamp()).stream().anyMatch(frame.heights()::containsKey))
                 && frame.heights().entrySet().stream()
                         .allMatch(named -> heightAt(named.getKey(), frame.stamp()) == named.getValue());
     }

@@ -28,7 +28,7 @@ record ReadRules(Setup setup, Logs logs, Cells cells, Tokens tokens, Verdict ver
     /** A service's refusal is an answer too. A retried update gets its first one again, whatever its token. */
     private void checkRejection(Operation rejected, Reply.@Nullable Position position) {
         Call call = rejected.call();
-        if (position == null || !logs.bearOut(position.frame(), Stream.of(setup.groupOf(call.cell())))) {
+        if (position == null || !logs.bearOut(position.frame(), Stream.of(call.cell()))) {
             verdict.broke(Rule.HEIGHTS_MATCH_FRAME, rejected.toString());
         } else if (call.idempotencyKey() == null && position.frame().stamp() < tokens.frameOf(call)) {
             verdict.broke(Rule.TOKEN_IS_HONOURED, rejected + " had a token of " + tokens.frameOf(call));
@@ -37,7 +37,7 @@ record ReadRules(Setup setup, Logs logs, Cells cells, Tokens tokens, Verdict ver
 
     private void check(Operation read, Step first, Reply.Answered answer) {
         long frame = answer.frame().stamp();
-        if (!logs.bearOut(answer.frame(), first.cells().map(setup::groupOf))) {
+        if (!logs.bearOut(answer.frame(), first.cells())) {
             verdict.broke(Rule.HEIGHTS_MATCH_FRAME, read.toString());
         }
         JsonNode expected = cells.walk(first, frame);

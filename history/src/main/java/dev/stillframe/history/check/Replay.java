@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the logs through the model of a cell, and checks each entry's outcome, frame and messages on the way. */
@@ -53,7 +54,8 @@ final class Replay {
             mail.deliver(entry.sender(), entry, block);
         }
         boolean refused = !Refusals.of(entry.cell(), entry.argument(), setup).isEmpty();
-        if (refused != (entry.error() != null) || !block.group().equals(setup.groupOf(entry.cell()))) {
+        if (refused != (entry.error() != null)
+                || !logs.holders().at(entry.cell(), block.stamp()).equals(Set.of(block.group()))) {
             verdict.broke(Rule.UPDATE_MATCHES_CODE, "%s in %s".formatted(entry, block));
         } else if (!refused) {
             JsonNode result = execute(block, entry);
@@ -107,7 +109,7 @@ final class Replay {
         if (reads.stamp() >= block.stamp()) {
             verdict.broke(Rule.CAUSE_BEFORE_EFFECT, "%s is in %s".formatted(entry, block));
         }
-        if (!logs.bearOut(reads, record.reach().map(setup::groupOf))) {
+        if (!logs.bearOut(reads, record.reach())) {
             verdict.broke(Rule.HEIGHTS_MATCH_FRAME, "%s in %s".formatted(entry, block));
         }
         for (Write write : writesOf(entry.cell(), record.key())) {

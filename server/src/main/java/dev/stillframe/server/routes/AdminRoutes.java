@@ -58,6 +58,7 @@ public final class AdminRoutes {
             case "/v1/admin/messages/skip" -> triage(head, Triage.Verb.SKIP);
             case "/v1/admin/pin" -> ofVoter(pin(head));
             case "/v1/admin/pinned" -> ofVoter(pinned(head));
+            case "/v1/admin/move" -> move(head);
             case "/v1/admin/roster" ->
                 post(head, new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
             case "/v1/admin/founding" ->
@@ -102,6 +103,11 @@ public final class AdminRoutes {
 
     private Route triage(HttpRequest head, Triage.Verb verb) {
         return toLeader(head, name -> new Command.Messages(new Triage(verb, name)));
+    }
+
+    private Route move(HttpRequest head) {
+        int to = (int) parameter(head, "to", 0, Integer.MAX_VALUE);
+        return toLeader(head, shard -> new Command.MoveShard(shard, to));
     }
 
     /** Makes a command of the body, for the leader of the group that the query names. */

@@ -43,5 +43,8 @@ public enum Fault {
     CLOCK_DRIFT,
     /** A group's clocks gain while other groups hear it late or not at all. */
     CLOCKS_APART,
+    /** An operator moves a few of the cells in use to another group, or undoes that. */
+    MOVE,
+
     REDEPLOY
 }

@@ -1,5 +1,6 @@
 package dev.stillframe.simulator.run;
 
+import dev.stillframe.core.submit.Command;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.history.Span;
 import dev.stillframe.simulator.LinkFault;
@@ -161,12 +162,23 @@ final class Nemesis implements Observer {
             case SUSPENSION -> suspend(dice.chance(0.5) ? members : someMachines(victim));
             case CLOCK_DRIFT -> victim.clocks().drift(dice.between(-MOST_DRIFT_PPM, MOST_DRIFT_PPM));
             case CLOCKS_APART -> runAhead(members);
+            case MOVE -> moveCells(victim);
             case REDEPLOY ->
                 cluster.submitDeployment(
                         victim.node(),
                         dice.chance(0.5) ? ProbeJars.FIRST : ProbeJars.SECOND,
                         1,
                         response -> cluster.trace().note(() -> "deployment ends with " + response));
+        }
+    }
+
+    /** Only the group that has a cell acts on the command, so each is told. */
+    private void moveCells(Machine by) {
+        List<Integer> groups = cluster.topology().groupNumbers();
+        for (String cell : dice.some(Arguments.ALL_CELLS.subList(0, groups.size() + 1), dice.between(1, 2))) {
+            var command = new Command.MoveShard(cell, dice.pick(groups));
+            cluster.trace().note(() -> "the operator asks for " + command);
+            groups.forEach(group -> cluster.administer(by.node(), group, command, _ -> {}));
         }
     }
 

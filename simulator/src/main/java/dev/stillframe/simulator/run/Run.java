@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -97,6 +98,13 @@ public final class Run {
 
         cluster.await("every replica to recover", health::isWhollyCalm);
         cluster.awaitReady();
+        cluster.await(
+                "every move to end",
+                () -> cluster.topology().groupNumbers().stream()
+                        .allMatch(group -> cluster.leader(group)
+                                .map(leader ->
+                                        leader.replica().status().gauges().get("moving_shards"))
+                                .equals(Optional.of(0L))));
         clients.audit();
         cluster.await("the last calls to end", () -> recorder.unanswered().isEmpty());
 

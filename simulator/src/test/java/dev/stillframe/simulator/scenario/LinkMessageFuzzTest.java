@@ -10,7 +10,10 @@ import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.host.MemoryDisk;
 import dev.stillframe.core.link.Tag;
+import dev.stillframe.core.message.Channel;
+import dev.stillframe.core.message.Stalled;
 import dev.stillframe.core.read.Samples;
+import dev.stillframe.core.submit.Command;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.MalformedException;
@@ -128,11 +131,20 @@ class LinkMessageFuzzTest {
         var samples = new Encoder();
         new Samples(List.of(Request.read("back", "peek", new byte[] {'1'}, null))).write(samples);
         recent.put(Tag.SAMPLES, new ArrayDeque<>(List.of(new Sent(4, 5, samples.toBytes()))));
+        // Nor does any queue stall.
+        var stalled = new Encoder();
+        new Stalled(new Channel("front", "back"), 1_000, "it is full", 2).write(stalled);
+        recent.put(
+                Tag.STALLED,
+                new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), stalled.toBytes()))));
         cluster.machine(0).replica().survey().poll();
         Machine blank = cluster.machine(3 + (cluster.awaitLeader(1).node() + 1) % 3);
         int trailing = (cluster.awaitLeader(0).node() + 1) % 3;
         cluster.network().add(LinkFault.lag(cluster.nodes(node -> node < 3), Set.of(trailing), 3_000_000));
         for (int step = 0, last = random.nextInt(130, 200); step < last; step++) {
+            if (step == 60) {
+                cluster.administer(0, 0, new Command.MoveShard("front", 1), _ -> {});
+            }
             if (step == 120) {
                 blank.kill();
                 blank.drive().insert(new MemoryDisk());

@@ -1,0 +1,57 @@
+package dev.stillframe.core.catalog;
+
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.wire.Decoder;
+import dev.stillframe.core.wire.Encoder;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Where the shards that have ever moved now lie, as far as one group knows. Its word is final about the shards that it
+ * names as its own. Of any other it names a group that had the shard at an earlier stamp, and whose epoch is no lower. So at
+ * every frame, going from group to named group ends at one that has the shard's rows.
+ */
+public record Homes(SortedMap<String, Home> moved) {
+    public static final Homes NONE = new Homes(new TreeMap<>());
+
+    /** @param epoch how often the shard has moved */
+    public record Home(int group, long epoch) {}
+
+    public static Homes read(Decoder in) {
+        SortedMap<String, Home> moved = new TreeMap<>();
+        for (int left = in.count(); left > 0; left--) {
+            moved.put(in.string(), new Home(in.below(Topology.MOST_GROUPS), in.varint()));
+        }
+        return new Homes(moved);
+    }
+
+    public static Homes of(Rows state) {
+        return Deployment.of(state.get(Deployment.key())).homes();
+    }
+
+    public Encoder write(Encoder out) {
+        return out.list(
+                moved.entrySet(),
+                (entry, _) -> out.string(entry.getKey())
+                        .varint(entry.getValue().group())
+                        .varint(entry.getValue().epoch()));
+    }
+
+    /** {@code otherwise} is for a shard that is not known to have moved. */
+    public int groupOf(String shard, int otherwise) {
+        Home home = moved.get(shard);
+        return home == null ? otherwise : home.group();
+    }
+
+    public long epochOf(String shard) {
+        Home home = moved.get(shard);
+        return home == null ? 0 : home.epoch();
+    }
+
+    public Homes with(String shard, Home home) {
+        SortedMap<String, Home> changed = new TreeMap<>(moved);
+        changed.put(shard, home);
+        return new Homes(changed);
+    }
+}

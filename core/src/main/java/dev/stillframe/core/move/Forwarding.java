@@ -1,0 +1,113 @@
+package dev.stillframe.core.move;
+
+import dev.stillframe.core.catalog.Homes;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.frame.Leaders;
+import dev.stillframe.core.ledger.Ledger;
+import dev.stillframe.core.node.Node;
+import dev.stillframe.core.state.Rows;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Tells every group where the shards that have moved to this one now lie. A group that has not heard is only slower: it
+ * asks the shard's last group first. Once all have heard, this sends nothing.
+ */
+final class Forwarding {
+    private static final long REPEAT_MICROS = 200_000;
+
+    private final Node node;
+    private final Ledger ledger;
+    private final Leaders leaders;
+    private final Steps steps;
+
+    /** What each other group has certified, as far as this leader has heard. */
+    private final Map<Integer, Homes> heard = new HashMap<>();
+
+    private Homes own = Homes.NONE;
+    private long repeatAt = Long.MAX_VALUE;
+    private long topologyEpoch;
+
+    Forwarding(Node node, Ledger ledger, Leaders leaders, Steps steps) {
+        this.node = node;
+        this.ledger = ledger;
+        this.leaders = leaders;
+        this.steps = steps;
+    }
+
+    /** Takes the group's certified word, and returns whether it is new. */
+    boolean certified(Homes homes) {
+        boolean changed = !homes.equals(own);
+        own = homes;
+        repeatAt = changed ? 0 : repeatAt;
+        return changed;
+    }
+
+    void turn() {
+        if (topologyEpoch == node.topology().epoch() && !node.timers().isDue(repeatAt)) {
+            return;
+        }
+        topologyEpoch = node.topology().epoch();
+        repeatAt = Long.MAX_VALUE;
+        for (int group : node.topology().groupNumbers()) {
+            if (group != node.group() && lacksOurs(heard.getOrDefault(group, Homes.NONE))) {
+                tell(group, true);
+                repeatAt = node.now() + REPEAT_MICROS;
+                node.timers().wakeAt(repeatAt);
+            }
+        }
+    }
+
+    void receive(MoveNote.Whereabouts news) {
+        heard.put(news.group(), news.homes());
+        if (!merged(own, news).equals(own)) {
+            steps.take(Topology.groupName(news.group()) + " says", news.stamp(), edit -> {
+                Homes before = Homes.of(edit.state());
+                Homes after = withoutDepartures(merged(before, news), before, edit.state());
+                if (!after.equals(before)) {
+                    edit.place(after);
+                }
+            });
+        }
+        if (news.asking()) {
+            tell(news.group(), false);
+        }
+    }
+
+    /** Only a move's own steps may give this group a shard. */
+    private Homes merged(Homes known, MoveNote.Whereabouts news) {
+        SortedMap<String, Homes.Home> merged = new TreeMap<>(known.moved());
+        news.homes().moved().forEach((shard, home) -> {
+            if (home.epoch() > known.epochOf(shard) && home.group() != node.group()) {
+                merged.put(shard, home);
+            }
+        });
+        return new Homes(merged);
+    }
+
+    /** Nor may anything else take one away. Its own shard can have a later home only while it is frozen here. */
+    private static Homes withoutDepartures(Homes merged, Homes before, Rows state) {
+        SortedMap<String, Homes.Home> kept = new TreeMap<>(merged.moved());
+        Move.all(state).stream()
+                .filter(Move::isDeparture)
+                .forEach(move ->
+                        kept.compute(move.shard(), (shard, _) -> before.moved().get(shard)));
+        return new Homes(kept);
+    }
+
+    private boolean lacksOurs(Homes theirs) {
+        return own.moved().entrySet().stream()
+                .anyMatch(entry -> entry.getValue().group() == node.group()
+                        && entry.getValue().epoch() > theirs.epochOf(entry.getKey()));
+    }
+
+    private void tell(int group, boolean asking) {
+        Mover.tell(
+                node,
+                leaders,
+                group,
+                new MoveNote.Whereabouts(node.group(), own, ledger.certified().stamp(), asking));
+    }
+}
