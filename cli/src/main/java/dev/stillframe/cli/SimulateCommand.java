@@ -83,46 +83,35 @@ final class SimulateCommand implements Callable<Integer> {
             description = "Counts what each node sends in a second as a cluster grows.",
             showDefaultValues = true)
     void scale(
-            @Option(names = "--groups", split = ",", defaultValue = "12,48,120,140", paramLabel = "G")
-                    List<Integer> sizes,
+            @Option(names = "--groups", split = ",", defaultValue = "12,48,120", paramLabel = "G") List<Integer> sizes,
             @Option(names = "--replicas", defaultValue = "7", paramLabel = "R") int replicas,
+            @Option(names = "--readers", defaultValue = "0.4", paramLabel = "N", description = "For each group.")
+                    double readers,
             @Option(
                             names = "--reads",
-                            defaultValue = "100",
+                            defaultValue = "500",
                             paramLabel = "N",
-                            description = "For each node and second.")
+                            description = "For each group and second.")
                     double reads,
             @Option(
                             names = "--updates",
-                            defaultValue = "10",
+                            defaultValue = "500",
                             paramLabel = "N",
-                            description = "For each node and second.")
+                            description = "For each group and second.")
                     double updates,
             @Option(names = "--strike", description = "Kill a tenth of the nodes, and slow another tenth by 100 ms.")
                     boolean strike,
             @Option(names = "--mesh", description = "Let all nodes talk directly, however many they are.")
                     boolean mesh) {
         Limits limits = mesh ? Limits.DEFAULTS.with(Limit.MESH_GROUPS, Integer.MAX_VALUE) : Limits.DEFAULTS;
-        print(
-                "groups  nodes  batches/s median  worst  bytes/s median      worst  update ms p50    p99   held  read ms p50    p99  retries/s  failed");
+        print(SteadyLoad.Report.HEADING);
         for (int groups : sizes) {
-            SteadyLoad.Report report = SteadyLoad.measure(
-                    new Topology(groups, replicas), limits, new SteadyLoad.Offer(reads, updates, strike), from);
+            Topology topology =
+                    SteadyLoad.withReaders(new Topology(groups, replicas), (int) Math.ceil(readers * groups));
             print(
-                    "%6d %6d %,17d %,6d %,15d %,10d %14.1f %6.1f %6.1f %12.1f %6.1f %,10d %7d",
-                    groups,
-                    groups * replicas,
-                    report.batches().median(),
-                    report.batches().worst(),
-                    report.bytes().median(),
-                    report.bytes().worst(),
-                    report.updateMicros().median() / 1e3,
-                    report.updateMicros().p99() / 1e3,
-                    report.heldMicros() / 1e3,
-                    report.readMicros().median() / 1e3,
-                    report.readMicros().p99() / 1e3,
-                    report.retries(),
-                    report.failures());
+                    "%s",
+                    SteadyLoad.measure(topology, limits, new SteadyLoad.Offer(reads, updates, strike), from)
+                            .line());
         }
     }
 

@@ -5,9 +5,9 @@ import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.examples.probe.Probe;
 import dev.stillframe.history.Json;
+import dev.stillframe.history.Reply;
 import dev.stillframe.history.probe.Argument;
 import dev.stillframe.history.probe.Step;
 import dev.stillframe.simulator.LinkFault;
@@ -15,72 +15,109 @@ import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import dev.stillframe.simulator.Traffic;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The same load for each node, whatever the size of the cluster. A read walks ten random cells and an update puts to
- * one, through a random node. The {@code probe} application is spread so that each group has at least two cells.
+ * The same load for each group, whatever the size of the cluster. A read walks ten random cells. An update puts to one,
+ * or, one time in ten, records a walk of three. Some updates are followed at once by a read with their token. Calls go to
+ * the readers, or to any node if there are none. {@code probe} is spread so that each group has at least two cells.
  */
 public final class SteadyLoad {
     private static final int CELLS_PER_SPREAD = 24;
     private static final int CELLS_PER_READ = 10;
+    private static final int CELLS_PER_CHAIN = 3;
     private static final int KEYS = 100;
-    private static final long WARM_UP_MICROS = 500_000;
-    private static final long MEASURED_SECONDS = 1;
-
-    /** Small, because each node allocates its share for the row cache. */
+    private static final double CHAINED_SHARE = 0.1;
+    private static final double FOLLOWED_SHARE = 0.1;
+    private static final long WARM_UP_MICROS = 2_000_000;
+    private static final long SECOND_MICROS = 1_000_000;
     private static final long HEAP_BYTES = 32 << 20;
-
     private static final long SLOWED_MICROS = 100_000;
 
-    /** With the network's own latency, this makes the round trip of small virtual machines: about 2 ms. */
-    private static final long ONE_WAY_MICROS = 600;
+    /** With the network's own latency, this makes the round trip of small virtual machines: about 1 ms. */
+    private static final long ONE_WAY_MICROS = 100;
 
-    /** The middle, the 99th percentile and the greatest of some numbers, or zeros if there are none. */
-    public record Spread(long median, long p99, long worst) {
-        static Spread of(LongStream numbers) {
-            long[] sorted = numbers.sorted().toArray();
+    /** The middle and the 99th percentile of some times, or zeros if there are none. */
+    public record Latency(long medianMicros, long p99Micros) {
+        static Latency of(LongStream.Builder micros) {
+            long[] sorted = micros.build().sorted().toArray();
             int count = sorted.length;
-            return count == 0
-                    ? new Spread(0, 0, 0)
-                    : new Spread(sorted[count / 2], sorted[count * 99 / 100], sorted[count - 1]);
+            return count == 0 ? new Latency(0, 0) : new Latency(sorted[count / 2], sorted[count * 99 / 100]);
+        }
+
+        @Override
+        public String toString() {
+            return String.format(Locale.ROOT, "%.1f, %.1f", medianMicros / 1e3, p99Micros / 1e3);
         }
     }
 
     /**
-     * What is offered to each node in a second.
+     * What is offered for each group in a second.
      *
-     * @param strike whether a tenth of the nodes is killed and another tenth slowed, 2 s before the count begins
+     * @param strike whether a tenth of the nodes is killed and another tenth slowed, 3 s before the count begins
      */
     public record Offer(double reads, double updates, boolean strike) {}
 
     /**
-     * Batches and bytes are what a node sends in a second. Latency is the protocol's alone: code takes no time here.
+     * One second's figures. Latency is the protocol's alone: code takes no time here.
      *
-     * @param heldMicros the mean of the part of an update's latency that is spent waiting for other groups' seals
-     * @param retries the fetches that all nodes together send again in a second
+     * @param batchesPerGroup what all nodes together send, divided by the groups
+     * @param busiestBatches the most that one node sends and receives
      */
     public record Report(
-            Spread batches,
-            Spread bytes,
-            Spread readMicros,
-            Spread updateMicros,
-            long heldMicros,
-            long retries,
-            long failures) {}
+            Topology topology,
+            long batchesPerGroup,
+            long bytesPerGroup,
+            long busiestBatches,
+            Latency updates,
+            Latency chained,
+            Latency reads,
+            Latency tokenReads,
+            long failures) {
+        private static final String COLUMNS = "%6s %7s %13s %8s %12s %14s %14s %14s %14s %6s";
+
+        /** Times are the median and the 99th percentile, in milliseconds. */
+        public static final String HEADING = COLUMNS.formatted(
+                "groups",
+                "readers",
+                "batches/group",
+                "kB/group",
+                "busiest node",
+                "update",
+                "chained",
+                "read",
+                "token read",
+                "failed");
+
+        public String line() {
+            return COLUMNS.formatted(
+                    topology.groups(),
+                    topology.readers().size(),
+                    batchesPerGroup,
+                    bytesPerGroup / 1000,
+                    busiestBatches,
+                    updates,
+                    chained,
+                    reads,
+                    tokenReads,
+                    failures);
+        }
+    }
 
     private final SimulatedCluster cluster;
     private final SplittableRandom random;
     private final int cells;
     private final LongStream.Builder readMicros = LongStream.builder();
+    private final LongStream.Builder tokenReadMicros = LongStream.builder();
     private final LongStream.Builder updateMicros = LongStream.builder();
-    private List<Machine> alive;
-    private Set<Integer> slowed = Set.of();
+    private final LongStream.Builder chainedMicros = LongStream.builder();
+    private List<Integer> doors;
     private boolean measuring;
     private long failures;
 
@@ -94,102 +131,115 @@ public final class SteadyLoad {
         cluster.deploy(ApplicationJar.of(Probe.class), spread);
         Set<Integer> all = Set.copyOf(cluster.nodes(_ -> true));
         cluster.network().add(LinkFault.lag(all, all, ONE_WAY_MICROS));
-        alive = cluster.machines();
+        doors = topology.readers().isEmpty() ? topology.nodeNumbers() : topology.readers();
+    }
+
+    /** Gives that role to a follower in each of so many groups. */
+    public static Topology withReaders(Topology topology, int count) {
+        return topology.withReaders(IntStream.range(0, count)
+                .map(reader -> reader * topology.groups() / count)
+                .mapToObj(group -> topology.node(group, topology.preferredLeader(group) + topology.replicas() - 1))
+                .toList());
     }
 
     public static Report measure(Topology topology, Limits limits, Offer offer, long seed) {
         SteadyLoad load = new SteadyLoad(topology, limits, seed);
-        load.offer(offer.reads(), load::read, load.readMicros);
-        load.offer(offer.updates(), load::update, load.updateMicros);
+        load.offer(offer.reads(), () -> load.read(null, load.readMicros));
+        load.offer(offer.updates(), load::update);
+        load.cluster.timeline().runFor(WARM_UP_MICROS);
         if (offer.strike()) {
-            load.cluster.timeline().runFor(WARM_UP_MICROS);
             load.strike();
-            load.cluster.timeline().runFor(3 * WARM_UP_MICROS);
+            load.cluster.timeline().runFor(3 * SECOND_MICROS);
         }
         return load.measure();
     }
 
-    /** Clients go on calling the slowed nodes, which say that they are ready, but those calls are not counted. */
+    /** Clients leave the nodes that are struck. No group loses its majority. */
     private void strike() {
-        cluster.nodes(SteadyLoad::isKilled)
+        cluster.nodes(node -> node % 10 == 1)
                 .forEach(node -> cluster.machine(node).cutPower());
-        slowed = Set.copyOf(cluster.nodes(node -> node % 10 == 2));
-        cluster.network().add(LinkFault.lag(slowed, cluster.nodes(_ -> true), SLOWED_MICROS));
-        alive = alive.stream().filter(machine -> !isKilled(machine.node())).toList();
-    }
-
-    private static boolean isKilled(int node) {
-        return node % 10 == 1;
-    }
-
-    private List<Machine> sound() {
-        return alive.stream()
-                .filter(machine -> !slowed.contains(machine.node()))
-                .toList();
-    }
-
-    private static long total(List<Machine> machines, Counter counter) {
-        return machines.stream()
-                .mapToLong(machine -> machine.replica().counters().get(counter))
-                .sum();
+        Set<Integer> slowed = Set.copyOf(cluster.nodes(node -> node % 10 == 2));
+        cluster.network().add(LinkFault.lag(Set.copyOf(cluster.nodes(_ -> true)), slowed, SLOWED_MICROS));
+        doors = doors.stream().filter(node -> node % 10 != 1 && node % 10 != 2).toList();
     }
 
     private Report measure() {
-        cluster.timeline().runFor(WARM_UP_MICROS);
         List<Traffic> before = cluster.machines().stream().map(Machine::traffic).toList();
-        long heldBefore = total(sound(), Counter.HELD_MICROS);
-        long updatesBefore = total(sound(), Counter.UPDATES);
-        long retriesBefore = total(alive, Counter.FETCHES_RETRIED);
         measuring = true;
-        cluster.timeline().runFor(MEASURED_SECONDS * 1_000_000);
+        cluster.timeline().runFor(SECOND_MICROS);
+        List<Traffic> traffic = cluster.machines().stream()
+                .map(machine -> machine.traffic().since(before.get(machine.node())))
+                .toList();
+        int groups = cluster.topology().groups();
         return new Report(
-                perSecond(before, Traffic::batchesSent),
-                perSecond(before, Traffic::bytesSent),
-                Spread.of(readMicros.build()),
-                Spread.of(updateMicros.build()),
-                (total(sound(), Counter.HELD_MICROS) - heldBefore)
-                        / Math.max(1, total(sound(), Counter.UPDATES) - updatesBefore),
-                (total(alive, Counter.FETCHES_RETRIED) - retriesBefore) / MEASURED_SECONDS,
+                cluster.topology(),
+                traffic.stream().mapToLong(Traffic::batchesSent).sum() / groups,
+                traffic.stream().mapToLong(Traffic::bytesSent).sum() / groups,
+                traffic.stream()
+                        .mapToLong(node -> node.batchesSent() + node.batchesReceived())
+                        .max()
+                        .orElseThrow(),
+                Latency.of(updateMicros),
+                Latency.of(chainedMicros),
+                Latency.of(readMicros),
+                Latency.of(tokenReadMicros),
                 failures);
     }
 
-    private Spread perSecond(List<Traffic> before, ToLongFunction<Traffic> count) {
-        return Spread.of(sound().stream()
-                .map(machine -> machine.traffic().since(before.get(machine.node())))
-                .mapToLong(traffic -> count.applyAsLong(traffic) / MEASURED_SECONDS));
-    }
-
-    private void offer(double rate, Supplier<Request> requests, LongStream.Builder latencies) {
-        if (rate <= 0) {
-            return;
-        }
-        int nodes = cluster.topology().nodes();
-        cluster.timeline().after(Math.round(random.nextExponential() * 1e6 / (rate * nodes)), () -> {
-            long sentMicros = cluster.timeline().nowMicros();
-            Machine machine = alive.get(random.nextInt(alive.size()));
-            cluster.submit(machine.node(), requests.get(), response -> {
-                boolean counted = measuring && !slowed.contains(machine.node());
-                if (counted && response instanceof Answer) {
-                    latencies.add(cluster.timeline().nowMicros() - sentMicros);
-                } else if (counted) {
-                    failures++;
-                }
+    private void offer(double rate, Runnable call) {
+        if (rate > 0) {
+            double gapMicros = random.nextExponential()
+                    * SECOND_MICROS
+                    / (rate * cluster.topology().groups());
+            cluster.timeline().after(Math.round(gapMicros), () -> {
+                call.run();
+                offer(rate, call);
             });
-            offer(rate, requests, latencies);
-        });
+        }
     }
 
-    private Request read() {
+    private void read(@Nullable String token, LongStream.Builder latencies) {
         int first = random.nextInt(cells);
-        List<Step> calls = IntStream.range(1, CELLS_PER_READ)
-                .mapToObj(_ -> new Step(cell(first + random.nextInt(1, cells)), List.of(key()), null, List.of()))
-                .toList();
-        return Request.read(cell(first), "walk", Json.write(new Argument.Walk(List.of(key()), null, calls)), null);
+        Step walk = walk(first, CELLS_PER_READ, cells);
+        send(Request.read(cell(first), "walk", Json.write(walk.walk()), token), latencies, _ -> {});
     }
 
-    private Request update() {
-        Argument put = new Argument.Put(key(), Long.toHexString(random.nextLong()));
-        return Request.update(cell(random.nextInt(cells)), put.method(), Json.write(put), null);
+    private void update() {
+        int cell = random.nextInt(cells);
+        boolean chained = random.nextDouble() < CHAINED_SHARE;
+        Argument argument = chained
+                ? new Argument.Recording("chained", walk(cell + 1, CELLS_PER_CHAIN, cells - 1), false)
+                : new Argument.Put(key(), Long.toHexString(random.nextLong()));
+        send(
+                Request.update(cell(cell), argument.method(), Json.write(argument), null),
+                chained ? chainedMicros : updateMicros,
+                answer -> {
+                    if (random.nextDouble() < FOLLOWED_SHARE) {
+                        read(Reply.Answered.parse(answer.json()).token(), tokenReadMicros);
+                    }
+                });
+    }
+
+    /** It stays among the {@code range} cells from its first one on. */
+    private Step walk(int first, int count, int range) {
+        List<Step> calls = IntStream.range(1, count)
+                .mapToObj(_ -> new Step(cell(first + random.nextInt(1, range)), List.of(key()), null, List.of()))
+                .toList();
+        return new Step(cell(first), List.of(key()), null, calls);
+    }
+
+    private void send(Request request, LongStream.Builder latencies, Consumer<Answer> then) {
+        long sentMicros = cluster.timeline().nowMicros();
+        cluster.submit(doors.get(random.nextInt(doors.size())), request, response -> {
+            if (response instanceof Answer answer) {
+                if (measuring) {
+                    latencies.add(cluster.timeline().nowMicros() - sentMicros);
+                }
+                then.accept(answer);
+            } else if (measuring) {
+                failures++;
+            }
+        });
     }
 
     private String cell(int number) {

@@ -139,6 +139,8 @@ class PlantedBugsTest {
                     "call.depth - 1 > limits.get"),
             new PlantedBug(
                     "A read ignores its token", "frame/Frames.java", "new Choice(this, token,", "new Choice(this, 0,"),
+            new PlantedBug(
+                    "A refusal has no token", "call/Failure.java", "new String(Json.object(fields), UTF_8)", "null"),
             new PlantedBug("A fresh read is only recent", "frame/Frames.java", "fresh || suspended ?", "suspended ?"),
             new PlantedBug("A frame ignores the staleness limit", "frame/Frames.java", "/ 100 * 99", "* 2"),
             new PlantedBug(

@@ -2,19 +2,25 @@ package dev.stillframe.simulator.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Topology;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SteadyLoadTest {
     @Test
-    void aHealthyClusterAnswersEveryCallAndSendsMoreThanAnIdleOne() {
-        Topology topology = new Topology(13, 3);
-        SteadyLoad.Report idle = SteadyLoad.measure(topology, Limits.DEFAULTS, new SteadyLoad.Offer(0, 0, false), 1);
-        SteadyLoad.Report loaded = SteadyLoad.measure(topology, Limits.DEFAULTS, new SteadyLoad.Offer(10, 2, false), 1);
+    void aGroupSendsNoMoreInALargeClusterThanInASmallOne() {
+        SteadyLoad.Report small = measure(8);
+        SteadyLoad.Report large = measure(40);
 
-        assertThat(loaded.failures()).isZero();
-        assertThat(loaded.updateMicros().median()).isPositive();
-        assertThat(loaded.batches().median()).isGreaterThan(idle.batches().median());
+        assertThat(List.of(small.failures(), large.failures())).containsOnly(0L);
+        assertThat(large.batchesPerGroup()).isLessThan(small.batchesPerGroup() * 5 / 4);
+    }
+
+    private static SteadyLoad.Report measure(int groups) {
+        Topology topology = SteadyLoad.withReaders(new Topology(groups, 3), 2);
+        return SteadyLoad.measure(
+                topology, Limits.DEFAULTS.with(Limit.BLOCK_INTERVAL_MS, 20), new SteadyLoad.Offer(10, 50, false), 1);
     }
 }
