@@ -2,74 +2,106 @@ package dev.stillframe.core.store;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes a key among some fences, in about one cache miss. Each entry has a fence's head, which is its first four bytes
- * after those that all but the first fence share, and then a number for the caller. The search starts where the key would
- * lie if the heads were evenly spread.
+ * Routes a key among some fences, in about one cache miss. Each entry has a fence's head, which is its first 32 bits after
+ * those that all but the first fence share, and then a number for the caller. The search starts where the key would lie if
+ * the heads were evenly spread, and has no jump for the processor to mispredict.
  *
  * <p>The fences never change. An entry's number may.
  */
 final class Branch {
     private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(long[].class);
-    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final long BELOW_ALL = -1;
     private static final long ABOVE_ALL = 1L << 32;
 
-    private final byte[] low;
-    private final byte[] shared;
-    private final long[] entries;
-    private final float slope;
-    private final long baseHead;
+    /** The entries around a guess that are searched first. */
+    private static final int NEAR = 16;
 
-    private Branch(byte[] low, byte[] shared, long[] entries) {
+    private final byte[] low;
+    private final Heads heads;
+    private final long[] entries;
+
+    // What a lookup needs of the heads and the entries is kept here too, which saves it their cache misses.
+    private final int count;
+    private final int sharedBits;
+    private final long sharedWord;
+    private final long baseHead;
+    private final float slope;
+
+    /**
+     * What the fences share: some bits of the word after the table's prefix, or if that would be more than half of it, the
+     * whole of {@code bytes}.
+     */
+    private record Heads(byte @Nullable [] bytes, int bits, long word) {
+        static Heads of(byte[] first, byte[] last, int skip) {
+            long word = Keys.word(first, first.length, skip);
+            int bits = Long.numberOfLeadingZeros(word ^ Keys.word(last, last.length, skip));
+            int same = Arrays.mismatch(first, last);
+            byte[] shared = same < 0 ? last : Arrays.copyOf(last, same);
+            return bits > Integer.SIZE && shared.length >= skip + Integer.BYTES
+                    ? new Heads(shared, -1, 0)
+                    : new Heads(null, Math.min(bits, Integer.SIZE), word);
+        }
+
+        long afterBytes(byte[] key, int length) {
+            byte[] shared = Objects.requireNonNull(bytes);
+            int order = Arrays.compareUnsigned(key, 0, Math.min(length, shared.length), shared, 0, shared.length);
+            if (order != 0) {
+                return order < 0 ? BELOW_ALL : ABOVE_ALL;
+            }
+            return Keys.word(key, length, shared.length) >>> Integer.SIZE;
+        }
+    }
+
+    private Branch(byte[] low, Heads heads, long[] entries) {
         this.low = low;
-        this.shared = shared;
+        this.heads = heads;
         this.entries = entries;
+        this.count = entries.length;
+        this.sharedBits = heads.bits();
+        this.sharedWord = heads.word();
         // The line passes through the quartiles, since a table's first keys are often shorter than the rest.
-        int lower = entries.length / 4;
-        int upper = entries.length - 1 - lower;
+        int lower = count / 4;
+        int upper = count - 1 - lower;
         this.baseHead = headAt(lower);
         this.slope = (upper - lower) / (float) Math.max(1, headAt(upper) - baseHead);
     }
 
-    static Branch of(List<byte[]> fences, int[] numbers, int offset) {
-        byte[] last = fences.getLast();
-        int same = Arrays.mismatch(fences.get(Math.min(1, fences.size() - 1)), last);
-        byte[] shared = same < 0 ? last : Arrays.copyOf(last, same);
-        long[] entries = new long[fences.size()];
-        for (int i = 0; i < entries.length; i++) {
-            long head = i == 0 ? 0 : headAfter(shared.length, fences.get(i), 0, fences.get(i).length);
-            entries[i] = entry(head, numbers[offset + i]);
-        }
-        return new Branch(fences.getFirst(), shared, entries);
+    /** {@code skip} is the length of the table's prefix. */
+    static Branch of(List<byte[]> fences, int[] numbers, int offset, int skip) {
+        Heads heads = Heads.of(fences.get(Math.min(1, fences.size() - 1)), fences.getLast(), skip);
+        Branch blank = new Branch(fences.getFirst(), heads, new long[1]);
+        return Objects.requireNonNull(
+                blank.split(0, fences, Arrays.copyOfRange(numbers, offset, offset + fences.size()), skip));
     }
 
     /** A copy in which several entries stand for the one with the first fence, or null if the heads must be taken anew. */
     @Nullable
-    Branch split(int place, List<byte[]> fences, int[] numbers) {
-        long[] next = Arrays.copyOf(entries, entries.length + numbers.length - 1);
-        System.arraycopy(entries, place + 1, next, place + numbers.length, entries.length - place - 1);
+    Branch split(int place, List<byte[]> fences, int[] numbers, int skip) {
+        long[] next = Arrays.copyOf(entries, count + numbers.length - 1);
+        System.arraycopy(entries, place + 1, next, place + numbers.length, count - place - 1);
         for (int i = 0; i < numbers.length; i++) {
-            long head = i == 0 ? headAt(place) : head(fences.get(i), 0, fences.get(i).length, 0);
+            byte[] fence = fences.get(i);
+            long head = i == 0 ? headAt(place) : head(Keys.word(fence, fence.length, skip), fence, fence.length);
             if (head == BELOW_ALL || head == ABOVE_ALL) {
                 return null;
             }
             next[place + i] = entry(head, numbers[i]);
         }
-        return new Branch(low, shared, next);
+        return new Branch(low, heads, next);
     }
 
     /** A copy without an entry. {@code nextLow} is the fence that is then the first. */
     Branch without(int place, byte[] nextLow) {
-        long[] next = Arrays.copyOf(entries, entries.length - 1);
+        long[] next = Arrays.copyOf(entries, count - 1);
         System.arraycopy(entries, place + 1, next, place, next.length - place);
         next[0] = entry(0, (int) next[0]);
-        return new Branch(nextLow, shared, next);
+        return new Branch(nextLow, heads, next);
     }
 
     byte[] low() {
@@ -77,7 +109,7 @@ final class Branch {
     }
 
     int count() {
-        return entries.length;
+        return count;
     }
 
     int number(int place) {
@@ -88,62 +120,58 @@ final class Branch {
         ENTRY.setRelease(entries, place, entry(headAt(place), number));
     }
 
-    /** A key's head, for {@link #floor}. Its first {@code skip} bytes are known to be the fences' too. */
-    long head(byte[] key, int offset, int length, int skip) {
-        for (int i = skip; i < shared.length; i++) {
-            if (i == length || key[offset + i] != shared[i]) {
-                return i == length || (key[offset + i] & 0xFF) < (shared[i] & 0xFF) ? BELOW_ALL : ABOVE_ALL;
-            }
-        }
-        return headAfter(shared.length, key, offset, length);
+    /** Whether {@link #head} looks at more of a key than its word. */
+    boolean needsKeys() {
+        return sharedBits < 0;
     }
 
-    int guess(long head) {
-        int place = (int) ((head - baseHead) * slope + (entries.length >> 2));
-        return Math.max(0, Math.min(place, entries.length - 1));
+    /** A key's head, for {@link #floor}. {@code word} is its {@link Keys#word} after the table's prefix. */
+    long head(long word, byte[] key, int length) {
+        if (needsKeys()) {
+            return heads.afterBytes(key, length);
+        }
+        if (((word ^ sharedWord) & ~(-1L >>> sharedBits)) != 0) {
+            return Long.compareUnsigned(word, sharedWord) < 0 ? BELOW_ALL : ABOVE_ALL;
+        }
+        return word << sharedBits >>> Integer.SIZE;
     }
 
     long headAt(int place) {
-        return entries[place] >>> 32;
+        return entries[place] >>> Integer.SIZE;
+    }
+
+    /** Loads the entries near a place into the processor's cache. The result means nothing. */
+    long touch(int place) {
+        return entries[Math.max(0, place - NEAR / 2)] + entries[place] + entries[Math.min(count - 1, place + NEAR / 2)];
+    }
+
+    int guess(long head) {
+        return within((int) ((head - baseHead) * slope) + (count >> 2), count - 1);
     }
 
     /** The last entry whose head is not above this one, or else the first. If the two are equal, its fence may be above. */
     int floor(long head) {
-        int low = guess(head);
-        int high = low + 1;
-        for (int step = 1; low > 0 && headAt(low) > head; step *= 2) {
-            high = low;
-            low = Math.max(0, low - step);
-        }
-        for (int step = 1; high < entries.length && headAt(high) <= head; step *= 2) {
-            low = high;
-            high = Math.min(entries.length, high + step);
-        }
-        while (high - low > 1) {
-            int middle = (low + high) >>> 1;
-            if (headAt(middle) <= head) {
-                low = middle;
-            } else {
-                high = middle;
+        int place = 0;
+        int span = count;
+        if (count > NEAR) {
+            int guess = guess(head);
+            int first = within(guess + (int) ((head - headAt(guess)) * slope) - NEAR / 2, count - NEAR);
+            if ((first == 0 || headAt(first) <= head) && (first + NEAR == count || headAt(first + NEAR) > head)) {
+                place = first;
+                span = NEAR;
             }
         }
-        return low;
+        for (; span > 1; span -= span >> 1) {
+            place += (span >> 1) & (int) ((headAt(place + (span >> 1)) - head - 1) >> 63);
+        }
+        return place;
     }
 
-    private static long headAfter(int shared, byte[] key, int offset, int length) {
-        int rest = Math.min(length - shared, Integer.BYTES);
-        if (length >= Integer.BYTES) {
-            long last = (int) INT.get(key, offset + shared + rest - Integer.BYTES);
-            return (last << (Byte.SIZE * (Integer.BYTES - rest))) & 0xFFFF_FFFFL;
-        }
-        long head = 0;
-        for (int i = 0; i < rest; i++) {
-            head |= (key[offset + shared + i] & 0xFFL) << (24 - Byte.SIZE * i);
-        }
-        return head;
+    private static int within(int place, int last) {
+        return Math.max(0, Math.min(place, last));
     }
 
     private static long entry(long head, int number) {
-        return head << 32 | Integer.toUnsignedLong(number);
+        return head << Integer.SIZE | Integer.toUnsignedLong(number);
     }
 }

@@ -28,7 +28,8 @@ final class Cells {
     private static final int LEAST_SLAB_BYTES = 4 << 10;
     private static final int MOST_SLAB_BYTES = 4 * LARGEST_BYTES;
     private static final int LINE_BYTES = 64;
-    private static final int TOUCHED_LINES = 4;
+    private static final int USUAL_LINES = 4;
+    private static final int TOUCHED_LINES = 9;
 
     /** The cells of one size. */
     private static final class Size {
@@ -51,7 +52,9 @@ final class Cells {
     private final @Nullable Slab[] slabs;
     private final @Nullable Size[] sizes;
     private final BitSet takenSlabs = new BitSet();
+    private final BitSet touchedSlabs = new BitSet();
     private int takenSlabCount;
+    private int mostSlabs;
     private long usedBytes;
     private long count;
     private boolean freed;
@@ -64,13 +67,35 @@ final class Cells {
         this.cellBytes = new int[(int) (Math.clamp(bytes, 2L * slabBytes, MOST_BYTES) >> slabShift)];
         this.slabs = new Slab[cellBytes.length];
         this.sizes = new Size[(mostCellBytes >> UNIT_SHIFT) + 1];
-        this.region = new Region(capacityBytes());
+        this.region = new Region((long) slabs.length << slabShift);
         // The first slab stays unused, so that no cell has the address NONE.
         takenSlabs.set(takenSlabCount++);
+        this.mostSlabs = slabs.length;
+    }
+
+    /** Takes no more than this from now on. */
+    void limit(long bytes) {
+        mostSlabs = Math.clamp(bytes >> slabShift, 2, slabs.length);
+    }
+
+    /** Gives the system the slabs that are free, if more have been touched than the limit allows. */
+    void releaseSpare() {
+        if (touchedSlabs.cardinality() <= mostSlabs) {
+            return;
+        }
+        nextGeneration();
+        touchedSlabs.andNot(takenSlabs);
+        for (int from = touchedSlabs.nextSetBit(0); from >= 0; ) {
+            int to = touchedSlabs.nextClearBit(from);
+            region.release((long) from << slabShift, (long) (to - from) << slabShift);
+            from = touchedSlabs.nextSetBit(to);
+        }
+        touchedSlabs.clear();
+        touchedSlabs.or(takenSlabs);
     }
 
     long capacityBytes() {
-        return (long) slabs.length << slabShift;
+        return (long) mostSlabs << slabShift;
     }
 
     /** The bytes of the cells in use. */
@@ -126,8 +151,13 @@ final class Cells {
         long offset = offsetOf(cell);
         long last = Math.min(offset + sizeOf(cell), memory.byteSize()) - 1;
         int sum = 0;
-        for (int line = 0; line <= TOUCHED_LINES; line++) {
+        for (int line = 0; line < USUAL_LINES; line++) {
             sum += memory.get(ValueLayout.JAVA_BYTE, Math.min(offset + (long) line * LINE_BYTES, last));
+        }
+        if (last - offset >= (USUAL_LINES - 1) * LINE_BYTES) {
+            for (int line = USUAL_LINES; line < TOUCHED_LINES; line++) {
+                sum += memory.get(ValueLayout.JAVA_BYTE, Math.min(offset + (long) line * LINE_BYTES, last));
+            }
         }
         return sum;
     }
@@ -191,10 +221,11 @@ final class Cells {
     }
 
     private int openSlab(Size size, int bytes) {
-        int number = takenSlabs.nextClearBit(0);
-        if (number == slabs.length) {
+        if (takenSlabCount >= mostSlabs) {
             return -1;
         }
+        int number = takenSlabs.nextClearBit(0);
+        touchedSlabs.set(number);
         region.growTo((number + 1L) << slabShift);
         takenSlabs.set(number);
         takenSlabCount++;

@@ -2,6 +2,7 @@ package dev.stillframe.core.store;
 
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.state.Entry;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +24,14 @@ public final class Cursor {
     /** The lookups that a scan counts as. It costs a group more, and no part of a table can answer it. */
     private static final int READS_PER_SCAN = 4;
 
+    private static final int HINT_BITS = 9;
+
     private final Store store;
     private final Cells cells;
     private final Position at;
     private final RangeScan scan;
     private final Prefetch prefetch;
+    private final Hint[] hints = new Hint[1 << HINT_BITS];
     private int untilSample;
     private int length;
 
@@ -36,7 +40,8 @@ public final class Cursor {
         this.cells = store.cells;
         this.at = new Position(cells);
         this.scan = new RangeScan(cells, at);
-        this.prefetch = new Prefetch(store);
+        this.prefetch = new Prefetch(cells);
+        Arrays.setAll(hints, _ -> new Hint());
     }
 
     /** A group's height in a frame, or -1 if the store has not reached that frame, or has left it behind. */
@@ -53,31 +58,23 @@ public final class Cursor {
 
     /** Looks for the row whose key is the start of an array. If it is found, its value lies in {@link #buffer}. */
     public Found find(int group, byte[] key, int keyLength, long frame) {
-        GroupRows rows = ask(group);
-        Table table = rows == null ? null : table(rows, key, keyLength, 1);
-        if (rows == null || table == null) {
-            return Found.UNKNOWN;
-        }
-        for (int tries = 0; tries < MOST_TRIES; tries++) {
-            int generation = cells.generation();
-            if (!rows.window.covers(frame)) {
-                return Found.UNKNOWN;
-            }
-            Index index = table.whole;
-            if (index == null || !index.covers(key, keyLength)) {
-                index = table.hot;
-            }
-            if (index == null) {
-                return Found.UNKNOWN;
-            }
-            if (at.seek(index, key, keyLength, generation) && at.leaf.rewind(frame, generation)) {
-                return found(at.leaf.search(key, keyLength, index.prefix.length), index);
-            }
-            if (cells.isStill(generation)) {
-                return Found.UNKNOWN;
+        long id = Table.idOf(key, keyLength);
+        int skip = Table.prefixLength(id);
+        long word = Keys.word(key, keyLength, skip);
+        Hint hint = hintFor(id, word);
+        int generation = cells.generation();
+        if (untilSample > 0
+                && hint.holds(group, id, word, keyLength, generation, frame)
+                && at.leaf.load(hint.cell, generation)
+                && at.leaf.stamp() <= frame) {
+            int mark = at.leaf.search(key, keyLength, skip);
+            // A prefetch may have stopped a leaf too high, if their heads tie. That shows only as a missing row.
+            if (mark != Leaf.NO_ROW || at.leaf.compareFence(key, keyLength, skip) <= 0) {
+                untilSample--;
+                return found(mark, hint.whole);
             }
         }
-        return Found.UNKNOWN;
+        return descend(group, key, keyLength, frame);
     }
 
     /** Holds the value that was last found, until this cursor's next call. */
@@ -105,7 +102,21 @@ public final class Cursor {
 
     /** Names a row that is likely to be read soon, or the start of a scan. The key is copied. */
     public void expect(int group, byte[] key, int keyLength) {
-        prefetch.add(group, key, keyLength);
+        GroupRows rows = store.find(group);
+        long id = Table.idOf(key, keyLength);
+        Table table = rows == null ? null : rows.tables.get(id);
+        if (rows == null || table == null) {
+            return;
+        }
+        int generation = cells.generation();
+        Window window = rows.window;
+        Index index = table.indexFor(key, keyLength);
+        long word = Keys.word(key, keyLength, Table.prefixLength(id));
+        Hint hint = hintFor(id, word);
+        if (index != null && !hint.holds(group, id, word, keyLength, generation, window.newest())) {
+            hint.begin(group, id, word, keyLength, generation, window, index);
+            prefetch.add(hint, index, word, key, keyLength);
+        }
     }
 
     /** Brings the rows that are expected into the processor's cache, with their misses overlapping. */
@@ -113,12 +124,44 @@ public final class Cursor {
         prefetch.run();
     }
 
-    private Found found(int mark, Index index) {
+    private Found descend(int group, byte[] key, int keyLength, long frame) {
+        GroupRows rows = ask(group);
+        Table table = rows == null ? null : table(rows, key, keyLength, 1);
+        if (rows == null || table == null) {
+            return Found.UNKNOWN;
+        }
+        for (int tries = 0; tries < MOST_TRIES; tries++) {
+            int generation = cells.generation();
+            Window window = rows.window;
+            Index index = window.covers(frame) ? table.indexFor(key, keyLength) : null;
+            if (index == null) {
+                return Found.UNKNOWN;
+            }
+            if (at.seek(index, key, keyLength, generation) && at.leaf.rewind(frame, generation)) {
+                long word = Keys.word(key, keyLength, index.prefix.length);
+                Hint hint = hintFor(table.id(), word);
+                hint.begin(group, table.id(), word, keyLength, generation, window, index);
+                hint.cell = at.loaded();
+                return found(at.leaf.search(key, keyLength, index.prefix.length), index.whole);
+            }
+            if (cells.isStill(generation)) {
+                return Found.UNKNOWN;
+            }
+        }
+        return Found.UNKNOWN;
+    }
+
+    private Hint hintFor(long table, long word) {
+        return hints[
+                (int) (((table ^ word ^ (word >>> Integer.SIZE)) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - HINT_BITS))];
+    }
+
+    private Found found(int mark, boolean whole) {
         length = Leaf.valueLength(mark);
         if (mark >= Leaf.FIRST_LENGTH) {
             return Found.FOUND;
         }
-        return mark == Leaf.ABSENT || (mark == Leaf.NO_ROW && index.whole) ? Found.ABSENT : Found.UNKNOWN;
+        return mark == Leaf.ABSENT || (mark == Leaf.NO_ROW && whole) ? Found.ABSENT : Found.UNKNOWN;
     }
 
     private @Nullable GroupRows ask(int group) {
@@ -130,7 +173,7 @@ public final class Cursor {
     }
 
     private @Nullable Table table(GroupRows rows, byte[] key, int keyLength, int reads) {
-        long id = Table.idOf(key, 0, keyLength);
+        long id = Table.idOf(key, keyLength);
         Table table = rows.tables.get(id);
         if (table == null) {
             rows.missedTable = id;

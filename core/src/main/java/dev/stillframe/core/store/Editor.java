@@ -1,6 +1,8 @@
 package dev.stillframe.core.store;
 
+import dev.stillframe.core.wire.Encoder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ final class Editor {
     private final Position probe;
     private final RowList old = new RowList();
     private final RowList merged = new RowList();
+    private final Encoder patched = new Encoder();
     private final Packer packer = new Packer();
     private @Nullable Index index;
     private @Nullable Outcomes outcomes;
@@ -52,7 +55,15 @@ final class Editor {
             if (target.isDropped()) {
                 return;
             }
-            open(target, heard, from, key, length);
+            at.seek(target, key, length, cells.generation());
+            oldStamp = at.leaf.stamp();
+            oldPrevious = at.leaf.previous();
+            outcomes = heard;
+            stamp = from;
+            if (mark != DELETE && patch(target, key, length, mark, value, offset)) {
+                return;
+            }
+            open(target);
         }
         int place = old.ceiling(nextOld, key, 0, length);
         merged.addAll(old, nextOld, place);
@@ -76,35 +87,55 @@ final class Editor {
             return;
         }
         index = null;
-        Outcomes heard = Objects.requireNonNull(outcomes);
         merged.addAll(old, nextOld, old.count());
         packer.pack(merged, target.prefix.length, appendedOnly && target.whole);
-        int cell = at.cell();
-        boolean keepsOld = stamp > oldStamp;
-        int[] stored = packer.store(cells, Math.max(stamp, oldStamp), keepsOld ? cell : oldPrevious);
+        if (install(target, packer.fences(), packer.store(cells, newStamp(), newPrevious())) && merged.count() == 0) {
+            Objects.requireNonNull(outcomes).emptied(target, packer.fences().getFirst());
+        }
+    }
+
+    /** Most changes give a row another value and leave its leaf small enough. The other rows need not be unpacked then. */
+    private boolean patch(Index target, byte[] key, int length, int mark, byte[] value, int offset) {
+        int oldMark = at.leaf.search(key, length, target.prefix.length);
+        int growth = Leaf.valueLength(mark) - Leaf.valueLength(oldMark);
+        if (oldMark == Leaf.NO_ROW || (growth > 0 && at.leaf.rowBytes() + growth > Packer.MOST_ROW_BYTES)) {
+            return false;
+        }
+        at.leaf.writeWith(oldMark, mark, value, offset, patched);
+        Leaf.setVersion(patched.buffer(), 0, newStamp(), newPrevious());
+        int cell = cells.write(patched.buffer(), 0, patched.size());
+        install(target, List.of(), cell == Cells.NONE ? null : new int[] {cell});
+        return true;
+    }
+
+    private long newStamp() {
+        return Math.max(stamp, oldStamp);
+    }
+
+    /** A version that no frame tells from its successor is not kept. */
+    private int newPrevious() {
+        return stamp > oldStamp ? at.cell() : oldPrevious;
+    }
+
+    private boolean install(Index target, List<byte[]> fences, int @Nullable [] stored) {
+        Outcomes heard = Objects.requireNonNull(outcomes);
         if (stored == null) {
             heard.failed(target);
-            return;
+            return false;
         }
-        target.replace(at, packer.fences(), stored);
-        if (keepsOld) {
+        int cell = at.cell();
+        target.replace(at, fences, stored);
+        if (stamp > oldStamp) {
             heard.superseded(cell);
         } else {
             cells.free(cell);
         }
-        if (merged.count() == 0) {
-            heard.emptied(target, packer.fences().getFirst());
-        }
+        return true;
     }
 
-    private void open(Index target, Outcomes heard, long from, byte[] key, int length) {
+    private void open(Index target) {
         index = target;
-        outcomes = heard;
-        stamp = from;
-        at.seek(target, key, length, cells.generation());
         at.leaf.unpack(target.prefix, old);
-        oldStamp = at.leaf.stamp();
-        oldPrevious = at.leaf.previous();
         merged.start(old.key(RowList.FENCE));
         nextOld = 0;
         knowsNextFence = false;

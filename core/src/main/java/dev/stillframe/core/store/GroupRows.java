@@ -84,7 +84,7 @@ public final class GroupRows {
         for (Changes.Cursor row = changes.cursor(); row.next(); ) {
             byte[] key = store.keyOf(row);
             int length = row.keyLength();
-            Table table = table(Table.idOf(key, 0, length));
+            Table table = table(Table.idOf(key, length));
             Index whole = table == null ? null : table.whole;
             Index hot = table == null ? null : table.hot;
             if (whole != null && whole.covers(key, length)) {
@@ -121,7 +121,7 @@ public final class GroupRows {
     /** The table with an id, which is noted if it is new. Null if the store cannot hold it. */
     public @Nullable Table table(long id) {
         Table table = tables.get(id);
-        if (table == null && id != Table.NONE && tables.all().size() < MOST_TABLES) {
+        if (table == null && Table.canBeHeld(id) && tables.all().size() < MOST_TABLES) {
             table = new Table(id);
             tables = tables.with(table);
         }
@@ -209,7 +209,7 @@ public final class GroupRows {
 
     /** Keeps a row that was read at a frame, unless it may have changed since. Returns whether it did. */
     boolean offer(byte[] key, byte @Nullable [] value, long frame) {
-        Table table = table(Table.idOf(key, 0, key.length));
+        Table table = table(Table.idOf(key, key.length));
         Index whole = table == null ? null : table.whole;
         int mark = value == null ? Leaf.ABSENT : Store.markOf(value.length, store.mostValueBytes);
         long since = Math.max(followedSince, store.recent.changedAt(key));
@@ -328,7 +328,7 @@ public final class GroupRows {
 
         @Override
         public void failed(Index index) {
-            Table table = Objects.requireNonNull(tables.get(Table.idOf(index.prefix, 0, index.prefix.length)));
+            Table table = Objects.requireNonNull(tables.get(Table.idOf(index.prefix, index.prefix.length)));
             if (index.whole) {
                 dropWhole(table);
             } else {

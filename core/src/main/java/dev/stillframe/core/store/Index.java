@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * for each leaf. The first leaf's fence is the table's prefix, and that leaf is never removed.
  */
 final class Index {
-    private static final int MOST_LEAVES_IN_BRANCH = 256;
+    private static final int MOST_LEAVES_IN_BRANCH = 512;
 
     final byte[] prefix;
 
@@ -30,7 +30,8 @@ final class Index {
         this.prefix = prefix;
         this.whole = whole;
         this.limit = whole ? prefix : null;
-        this.root = new Root(List.of(Branch.of(List.of(prefix), new int[] {firstCell}, 0)));
+        this.root =
+                new Root(List.of(Branch.of(List.of(prefix), new int[] {firstCell}, 0, prefix.length)), prefix.length);
         count(firstCell, 1);
     }
 
@@ -78,7 +79,7 @@ final class Index {
         }
         Branch split = branch.count() + stored.length > MOST_LEAVES_IN_BRANCH
                 ? null
-                : branch.split(at.leafPlace(), fences, stored);
+                : branch.split(at.leafPlace(), fences, stored, prefix.length);
         root = root.with(at.branchPlace(), split == null ? rebuild(at, fences, stored) : List.of(split));
     }
 
@@ -125,7 +126,7 @@ final class Index {
         for (int part = 0; part < parts; part++) {
             int from = (int) ((long) all.length * part / parts);
             int to = (int) ((long) all.length * (part + 1) / parts);
-            branches.add(Branch.of(fences.subList(from, to), all, from));
+            branches.add(Branch.of(fences.subList(from, to), all, from, prefix.length));
         }
         return branches;
     }

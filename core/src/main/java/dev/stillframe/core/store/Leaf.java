@@ -1,5 +1,6 @@
 package dev.stillframe.core.store;
 
+import dev.stillframe.core.wire.Encoder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -36,6 +37,10 @@ final class Leaf {
     private final Cells cells;
     private byte[] bytes = {};
     private int position;
+
+    // Where the mark and the rest of the key lie, of the row that was last found.
+    private int markAt;
+    private int restAt;
 
     Leaf(Cells cells) {
         this.cells = cells;
@@ -102,7 +107,7 @@ final class Leaf {
         return fence;
     }
 
-    /** The mark of a key's row, whose value then starts at {@link #valueStart}. The key is not below the fence. */
+    /** The mark of a key's row, whose value then starts at {@link #valueStart}. A key below the fence may be missed. */
     int search(byte[] key, int length, int skip) {
         int end = end();
         position = firstRow();
@@ -111,6 +116,7 @@ final class Leaf {
         while (position < end) {
             int shared = varint();
             int rest = varint();
+            markAt = position;
             int mark = varint();
             if (shared < matched) {
                 return NO_ROW;
@@ -119,6 +125,7 @@ final class Leaf {
                 int more = match(key, matched, length, position, rest);
                 matched += more;
                 if (more == rest && matched == length) {
+                    restAt = position;
                     position += rest;
                     return mark;
                 }
@@ -133,6 +140,19 @@ final class Leaf {
 
     int valueStart() {
         return position;
+    }
+
+    /** Writes this leaf with another value for the row that was last found, which had {@code oldMark}. */
+    void writeWith(int oldMark, int mark, byte[] value, int offset, Encoder out) {
+        int after = position + valueLength(oldMark);
+        out.truncate(0).raw(bytes, 0, markAt).varint(mark).raw(bytes, restAt, position - restAt);
+        out.raw(value, offset, valueLength(mark)).raw(bytes, after, end() - after);
+        setLengths(out.buffer(), 0, out.size(), firstRow() - HEADER_BYTES);
+    }
+
+    /** The bytes of its rows. */
+    int rowBytes() {
+        return end() - firstRow();
     }
 
     static int valueLength(int mark) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Packer {
     // A lookup copies a whole leaf and walks half of it. These keep that to a few cache lines.
     static final int MOST_ROWS = 16;
-    static final int MOST_ROW_BYTES = 256;
+    static final int MOST_ROW_BYTES = 480;
 
     private static final int ROW_OVERHEAD_BYTES = 3;
     private static final byte[] BLANK_HEADER = new byte[Leaf.HEADER_BYTES];

@@ -11,6 +11,7 @@ final class Position {
     private @Nullable Branch branch;
     private int branchPlace;
     private int leafPlace;
+    private int loaded;
 
     Position(Cells cells) {
         this.leaf = new Leaf(cells);
@@ -20,13 +21,14 @@ final class Position {
     boolean seek(Index index, byte[] key, int length, int generation) {
         int skip = index.prefix.length;
         Root taken = index.root();
-        branchPlace = taken.placeOf(key, 0, length, skip);
+        long word = Keys.word(key, length, skip);
+        branchPlace = taken.placeOf(word, key, length);
         Branch found = taken.branch(branchPlace);
         root = taken;
         branch = found;
-        long head = found.head(key, 0, length, skip);
+        long head = found.head(word, key, length);
         leafPlace = found.floor(head);
-        if (!leaf.load(found.number(leafPlace), generation)) {
+        if (!load(generation)) {
             return false;
         }
         if (found.headAt(leafPlace) != head || leaf.compareFence(key, length, skip) <= 0) {
@@ -45,7 +47,18 @@ final class Position {
                 high = middle - 1;
             }
         }
-        return leaf.load(found.number(leafPlace), generation);
+        return load(generation);
+    }
+
+    /** Copies the leaf here. Returns false if memory has been reused since the generation was taken. */
+    boolean load(int generation) {
+        loaded = cell();
+        return leaf.load(loaded, generation);
+    }
+
+    /** The cell that was last loaded. */
+    int loaded() {
+        return loaded;
     }
 
     /** Moves to the next leaf, or the one before, without loading it. Returns false if there is none. */

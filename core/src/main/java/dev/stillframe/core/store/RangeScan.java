@@ -83,7 +83,7 @@ final class RangeScan {
                 return Outcome.DONE;
             }
             rest = rest(range);
-            loaded = at.leaf.load(at.cell(), generation);
+            loaded = at.load(generation);
         }
         return Outcome.DISTURBED;
     }

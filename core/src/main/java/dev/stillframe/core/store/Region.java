@@ -18,6 +18,7 @@ final class Region {
     private static final boolean LINUX = System.getProperty("os.name", "").equals("Linux");
     private static final int READ_WRITE = 3;
     private static final int PRIVATE_ANONYMOUS_UNRESERVED = LINUX ? 0x4022 : 0x1042;
+    private static final int ADVISE_NOT_NEEDED = 4;
     private static final int ADVISE_HUGE_PAGES = 14;
 
     private final long mostBytes;
@@ -41,6 +42,23 @@ final class Region {
         }
     }
 
+    /** Gives a stretch back to the system. It may read as zeros afterwards. */
+    void release(long offset, long bytes) {
+        if (memory.isNative()) {
+            advise(memory.address() + offset, bytes, ADVISE_NOT_NEEDED);
+        }
+    }
+
+    private static void advise(long address, long bytes, int advice) {
+        ValueLayout word = ValueLayout.JAVA_LONG;
+        call(
+                "madvise",
+                FunctionDescriptor.of(ValueLayout.JAVA_INT, word, word, ValueLayout.JAVA_INT),
+                address,
+                bytes,
+                advice);
+    }
+
     @SuppressWarnings("restricted")
     private static MemorySegment map(long bytes) {
         ValueLayout word = ValueLayout.JAVA_LONG;
@@ -53,7 +71,7 @@ final class Region {
         }
         long start = Math.ceilDiv(address, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
         if (LINUX) {
-            call("madvise", FunctionDescriptor.of(number, word, word, number), start, bytes, ADVISE_HUGE_PAGES);
+            advise(start, bytes, ADVISE_HUGE_PAGES);
         }
         return MemorySegment.ofAddress(start)
                 .reinterpret(

@@ -12,10 +12,19 @@ final class Root {
 
     private final Branch[] branches;
     private final Branch top;
+    private final int skip;
+    private final boolean needsKeys;
 
-    Root(List<Branch> branches) {
+    Root(List<Branch> branches, int skip) {
         this.branches = branches.toArray(new Branch[0]);
-        this.top = Branch.of(branches.stream().map(Branch::low).toList(), new int[branches.size()], 0);
+        this.skip = skip;
+        this.top = Branch.of(branches.stream().map(Branch::low).toList(), new int[branches.size()], 0, skip);
+        this.needsKeys = branches.stream().anyMatch(Branch::needsKeys);
+    }
+
+    /** Whether any of its branches does. */
+    boolean needsKeys() {
+        return needsKeys;
     }
 
     int count() {
@@ -27,11 +36,11 @@ final class Root {
     }
 
     /** The place of the branch that holds a key. */
-    int placeOf(byte[] key, int offset, int length, int skip) {
+    int placeOf(long word, byte[] key, int length) {
         if (branches.length == 1) {
             return 0;
         }
-        long head = top.head(key, offset, length, skip);
+        long head = top.head(word, key, length);
         int high = top.floor(head);
         if (top.headAt(high) != head) {
             return high;
@@ -40,7 +49,7 @@ final class Root {
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
             byte[] fence = branch(middle).low();
-            if (Arrays.compareUnsigned(fence, 0, fence.length, key, offset, offset + length) <= 0) {
+            if (Arrays.compareUnsigned(fence, 0, fence.length, key, 0, length) <= 0) {
                 low = middle;
             } else {
                 high = middle - 1;
@@ -51,13 +60,15 @@ final class Root {
 
     /** Puts any number of branches in the place of one, and returns this root if it could take them. */
     Root with(int place, List<Branch> replacements) {
-        if (replacements.size() == 1 && Arrays.equals(replacements.getFirst().low(), branches[place].low())) {
+        if (replacements.size() == 1
+                && (needsKeys || !replacements.getFirst().needsKeys())
+                && Arrays.equals(replacements.getFirst().low(), branches[place].low())) {
             BRANCH.setRelease(branches, place, replacements.getFirst());
             return this;
         }
         List<Branch> next = new ArrayList<>(Arrays.asList(branches));
         next.remove(place);
         next.addAll(place, replacements);
-        return new Root(next);
+        return new Root(next, skip);
     }
 }

@@ -26,7 +26,7 @@ public final class Store {
     static final int KEYS_BYTES = 2 * StateKeys.MAX_BYTES + 64;
 
     /** What the heap holds for each leaf, with its share of its branch, and for each old version. */
-    private static final int HEAP_BYTES_PER_LEAF = 10;
+    private static final int HEAP_BYTES_PER_LEAF = 9;
 
     private static final int HEAP_BYTES_PER_VERSION = 32;
 
@@ -84,6 +84,13 @@ public final class Store {
     /** Starts a piece of a table at a key. It may be handed to another thread to be made. */
     public Piece piece(long table, byte[] from) {
         return new Piece(table, from, mostValueBytes);
+    }
+
+    /** Shrinks the store, and gives memory back to the system, or lets it grow again as far as its first size. */
+    public void limit(long bytes) {
+        cells.limit(bytes);
+        makeRoom();
+        cells.releaseSpare();
     }
 
     /** A longer value is not held. */

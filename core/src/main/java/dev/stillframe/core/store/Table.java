@@ -1,7 +1,6 @@
 package dev.stillframe.core.store;
 
 import dev.stillframe.core.ledger.StateKeys;
-import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +39,21 @@ public final class Table {
     }
 
     /** A service's table is known by its prefix, which is negative. */
-    public static long idOf(byte[] key, int offset, int length) {
-        if (length >= Long.BYTES && key[offset] < 0) {
-            return new Decoder(key, offset, length).i64();
+    static long idOf(byte[] key, int length) {
+        if (length >= Long.BYTES && key[0] < 0) {
+            return Keys.word(key, length, 0);
         }
-        boolean deployment = length >= 2 && key[offset] == 0 && key[offset + 1] == StateKeys.Space.DEPLOYMENT.ordinal();
+        boolean deployment = length >= 2 && key[0] == 0 && key[1] == StateKeys.Space.DEPLOYMENT.ordinal();
         return deployment ? DEPLOYMENT : NONE;
+    }
+
+    /** No key follows the prefix -1, so that table would have no end. */
+    static boolean canBeHeld(long id) {
+        return id < -1 || id == DEPLOYMENT;
+    }
+
+    static int prefixLength(long id) {
+        return id < 0 ? Long.BYTES : 2;
     }
 
     public static byte[] prefixOf(long id) {
@@ -80,6 +88,13 @@ public final class Table {
         long reads = sampledReads;
         sampledReads = 0;
         return reads;
+    }
+
+    /** The index that may know of a key. */
+    @Nullable
+    Index indexFor(byte[] key, int length) {
+        Index index = whole;
+        return index != null && index.covers(key, length) ? index : hot;
     }
 
     byte[] prefix() {

@@ -1,8 +1,9 @@
 package dev.stillframe.core.store;
 
-import java.util.function.Consumer;
 import dev.stillframe.core.wire.Encoder;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+
 /** Rows of the shapes that Quillmarket's products have, in the same shards and groups, for benchmarks. */
 final class Catalogue {
     static final int GROUPS = 12;

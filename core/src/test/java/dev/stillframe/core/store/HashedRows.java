@@ -1,11 +1,12 @@
 package dev.stillframe.core.store;
 
-import java.util.Arrays;
-import java.nio.ByteOrder;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandles;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
 /**
  * The other layout: one open-addressed table of slots, each pointing at one row with its own stamp and link to an older
  * version. It only loads and finds, since that is enough to compare speed and size. It cannot scan.

@@ -1,26 +1,27 @@
 package dev.stillframe.core.store;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.stillframe.core.ledger.Changes;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.state.Draft;
-import dev.stillframe.core.wire.Encoder;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Locale;
-import java.util.random.RandomGenerator;
 import dev.stillframe.core.ledger.Range;
+import dev.stillframe.core.ledger.StateKeys;
+import dev.stillframe.core.state.Draft;
 import dev.stillframe.core.state.RangeProof;
 import dev.stillframe.core.state.Snapshot;
+import dev.stillframe.core.wire.Decoder;
+import dev.stillframe.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
-import dev.stillframe.core.ledger.StateKeys;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
 /** Times the store on one thread. The argument is a number of products, each of which has five rows. */
 public final class StoreBenchmark {
     private static final int LISTINGS_PER_PAGE = 12;
     private static final int PAGE_ROWS = LISTINGS_PER_PAGE * Catalogue.LISTING.length;
-    private static final int PAGES = 100_000;
+    private static final int PAGES = 40_000;
     private static final int LOAD_BLOCK_ROWS = 2_000;
     private static final int ROWS_PER_BLOCK = 8;
 
@@ -78,7 +79,8 @@ public final class StoreBenchmark {
                 byte[] value = new byte[kind.valueBytes];
                 for (int first = 0; first < keys.size(); first += LOAD_BLOCK_ROWS) {
                     Changes.Builder block = new Changes.Builder();
-                    keys.subList(first, Math.min(keys.size(), first + LOAD_BLOCK_ROWS)).forEach(key -> block.put(key, value));
+                    keys.subList(first, Math.min(keys.size(), first + LOAD_BLOCK_ROWS))
+                            .forEach(key -> block.put(key, value));
                     loadNanos += apply(group, ++stamps[group], block.build());
                 }
                 keys.forEach(key -> hashed.add(group, key, value));
@@ -104,7 +106,8 @@ public final class StoreBenchmark {
                 int product = catalogue.draw(random, skewed);
                 for (Catalogue.Kind kind : Catalogue.LISTING) {
                     groups[row] = kind.group(kind.shardOf(product));
-                    keys[row++] = Catalogue.key(kind, kind.shardOf(product), product, out).toBytes();
+                    keys[row++] = Catalogue.key(kind, kind.shardOf(product), product, out)
+                            .toBytes();
                 }
             }
             long start = System.nanoTime();
@@ -157,7 +160,8 @@ public final class StoreBenchmark {
             }
             cursor.prefetch();
             for (int shard = 0; shard < kind.shards; shard++) {
-                sink += cursor.scan(kind.group(shard), ranges[shard], frame, 1 << 20).size();
+                sink += cursor.scan(kind.group(shard), ranges[shard], frame, 1 << 20)
+                        .size();
             }
             nanos += System.nanoTime() - start;
         }

@@ -12,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +36,9 @@ class StoreTest {
                 long frame = 10L * height + model.random.nextInt(10);
                 byte[] key = model.anyKey();
                 cursor.expect(0, key, key.length);
+                if (read % 3 != 0) {
+                    cursor.prefetch();
+                }
                 assertThat(cursor.heightAt(0, frame)).isEqualTo(height);
                 assertThat(StoreModel.checkFind(cursor, key, model.states.get(height), frame))
                         .isTrue();
@@ -111,6 +115,24 @@ class StoreTest {
         model.group.stop();
         assertThat(model.store.cells.usedBytes()).isZero();
         assertThat(model.store.heapBytes()).isZero();
+    }
+
+    @Test
+    void aLimitShrinksTheStoreAndWhatIsLeftIsRight() {
+        StoreModel model = new StoreModel(64 << 20, 60_000, 3);
+        model.fillAll();
+        IntStream.range(0, 100).forEach(_ -> model.block(1000, 0));
+        long limit = model.store.usedBytes() / 3;
+        model.store.limit(limit);
+        assertThat(model.store.usedBytes()).isLessThanOrEqualTo(limit);
+
+        model.store.limit(Long.MAX_VALUE);
+        model.fillAll();
+        Cursor cursor = model.store.cursor();
+        for (int read = 0; read < 1000; read++) {
+            assertThat(StoreModel.checkFind(cursor, model.anyKey(), model.states.getLast(), 10L * model.height()))
+                    .isTrue();
+        }
     }
 
     @Test
