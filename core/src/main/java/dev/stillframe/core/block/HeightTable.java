@@ -24,7 +24,7 @@ final class HeightTable {
         if (100L * (count + 1) > (long) FULL_PERCENT * slots.length) {
             rebuild(oldest);
         }
-        insert((long) tagOf(hash) << 32 | Integer.toUnsignedLong(height));
+        insert(((long) tagOf(hash) << 32) | Integer.toUnsignedLong(height));
     }
 
     /** The first result that is not null. */
@@ -69,7 +69,7 @@ final class HeightTable {
     }
 
     private int home(int tag) {
-        return (int) (Integer.toUnsignedLong(tag) * slots.length >>> 32);
+        return (int) ((Integer.toUnsignedLong(tag) * slots.length) >>> 32);
     }
 
     private int next(int index) {

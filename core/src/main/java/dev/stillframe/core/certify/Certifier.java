@@ -39,6 +39,11 @@ public final class Certifier {
         compare(replica, report.tip());
     }
 
+    /** The followers that others read from, a bit for each. */
+    public int eager() {
+        return pulses.eager();
+    }
+
     /** Whether so many followers computed another digest that this leader's can never be certified. */
     public boolean isOutvoted() {
         return differing.get(0, node.topology().voting()).cardinality()

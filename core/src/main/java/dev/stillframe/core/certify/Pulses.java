@@ -67,6 +67,15 @@ final class Pulses {
         Arrays.setAll(followers, _ -> new Follower());
     }
 
+    /** The followers that others read from, a bit for each. */
+    int eager() {
+        int eager = 0;
+        for (int replica = 0; replica < node.topology().replicas(); replica++) {
+            eager |= followers[replica].isEager() ? 1 << replica : 0;
+        }
+        return eager;
+    }
+
     void receive(int replica, Report report) {
         Follower follower = followers[replica];
         if (follower.report != null && follower.report.start() != report.start()) {

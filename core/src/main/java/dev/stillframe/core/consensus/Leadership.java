@@ -9,6 +9,7 @@ final class Leadership implements Role {
     private static final byte[] EMPTY = {};
 
     private final Handover handover;
+    private final Thrift thrift;
     private final RaftMember member;
     private final Entries entries;
     private final List<Progress> followers = new ArrayList<>();
@@ -29,6 +30,7 @@ final class Leadership implements Role {
         this.waived = waived;
         this.electedMicros = member.nowMicros();
         regroup();
+        this.thrift = new Thrift(member, followers);
         this.handover = new Handover(member, followers);
         this.firstIndex = member.log.append(member.term(), EMPTY);
         this.markedEpoch = member.epoch();
@@ -79,6 +81,10 @@ final class Leadership implements Role {
         }
         return handover.hasGivenUp()
                 || (member.nowMicros() - electedMicros >= Timing.QUORUM_MICROS && !suffices(alive));
+    }
+
+    void insistOn(int named) {
+        thrift.insistOn(named);
     }
 
     boolean acceptsProposals() {
@@ -137,9 +143,11 @@ final class Leadership implements Role {
                 member.log.append(member.term(), EMPTY);
             }
         }
-        long nextMicros = Long.MAX_VALUE;
+        long nextMicros = thrift.turn();
         for (Progress follower : followers) {
-            nextMicros = Math.min(nextMicros, follower.turn(heartbeatsDue));
+            nextMicros = Math.min(
+                    nextMicros,
+                    follower.turn(heartbeatsDue, handover.isUnderWay() || thrift.isPrompt(follower.replica)));
         }
         return nextMicros;
     }

@@ -130,10 +130,14 @@ final class Progress {
         }
     }
 
-    /** Sends at most one append, and returns when the next is due. */
-    long turn(boolean heartbeatsDue) {
+    /** Sends at most one append, and returns when the next is due. Unless it is {@code prompt}, entries may gather. */
+    long turn(boolean heartbeatsDue, boolean prompt) {
         long now = member.nowMicros();
         skipCompacted();
+        if (!prompt && mayGather()) {
+            // It wakes for no follower of these while entries keep coming, since the next one takes the others along.
+            return sentMicros + Timing.IDLE_HEARTBEAT_MICROS;
+        }
         if (hasEntriesToSend()) {
             sendEntries();
         } else if ((hasEarnedWelcome() && !welcomed)
@@ -144,13 +148,20 @@ final class Progress {
         return hasEntriesToSend() ? now : heartbeatMicros();
     }
 
+    private boolean mayGather() {
+        return standing == Standing.JOINED
+                && hasEntriesToSend()
+                && member.nowMicros() - sentMicros < Timing.BATCH_MICROS
+                && entries.bytesBetween(sentIndex, entries.lastIndex()) < member.budget.appendBytes() / 2;
+    }
+
     boolean isHeartbeatDue() {
         return member.nowMicros() >= heartbeatMicros();
     }
 
     /** A heartbeat is also what finds a lost append or acknowledgement, so it comes sooner while one is awaited. */
     private long heartbeatMicros() {
-        boolean settled = standing == Standing.JOINED && matchIndex == entries.lastIndex();
+        boolean settled = standing == Standing.JOINED && matchIndex == sentIndex;
         return sentMicros + (settled ? Timing.IDLE_HEARTBEAT_MICROS : Timing.HEARTBEAT_MICROS);
     }
 

@@ -31,6 +31,8 @@ public final class Raft {
         void leaderChanged();
     }
 
+    public static final int EVERY_FOLLOWER = -1;
+
     private final RaftMember member;
     private final Entries entries;
     private final Election election;
@@ -169,6 +171,16 @@ public final class Raft {
     /** A durable checkpoint covers {@code index}: drops the entries up to it, but for a tail for slow followers. */
     public void compact(long index) {
         member.log.compact(Math.min(index, member.commitIndex), member.budget.tailBytes());
+    }
+
+    /**
+     * Names the followers, with a bit for each, that this leader sends each entry at once. It adds as many as a quorum needs, and
+     * sends the others several entries at a time.
+     */
+    public void insistOn(int followers) {
+        if (election.role() instanceof Leadership leadership) {
+            leadership.insistOn(followers);
+        }
     }
 
     /** For a while, declines to be handed the lead, unless no other replica can take it. */

@@ -7,6 +7,9 @@ final class Timing {
     /** To a follower that holds the whole log. One falls between two of an idle group's blocks, which are 250 ms apart. */
     static final long IDLE_HEARTBEAT_MICROS = 130_000;
 
+    /** Between the appends to a follower that no commit is waiting for. */
+    static final long BATCH_MICROS = 100_000;
+
     /** The longest wait between turns. It is more than a heartbeat, so a healthy follower never wakes for it. */
     static final long MAX_SLEEP_MICROS = 150_000;
 

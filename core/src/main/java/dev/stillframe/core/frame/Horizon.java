@@ -1,5 +1,6 @@
 package dev.stillframe.core.frame;
 
+import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.wire.Decoder;
@@ -77,6 +78,21 @@ public final class Horizon {
     /** False once another node is likely to serve a client better. Contact is rarer in an idle group, which has longer. */
     public boolean isInTouch() {
         return node.now() <= inTouchUntil();
+    }
+
+    /** Has every group cut its blocks less often for a while. The news rides on the seals. */
+    public void crowd(long forMicros) {
+        table.crowd(node.clock().now() + forMicros);
+    }
+
+    public boolean isCrowded() {
+        return node.clock().now() < table.crowdedUntil();
+    }
+
+    /** Blocks are cut at the multiples of this on the cluster clock, so that all groups seal each stamp together. */
+    public long blockIntervalMicros() {
+        long least = node.settings().blockIntervalMicros();
+        return isCrowded() ? Math.max(least, node.limits().micros(Limit.CROWDED_BLOCK_INTERVAL_MS)) : least;
     }
 
     /** Notes that others read from this replica, so that it wants each certificate at once for a while. */

@@ -23,6 +23,7 @@ final class SealTable {
     private long newest;
     private long wanted;
     private long othersWanted;
+    private long crowdedUntil;
     private long sealChanges;
     private long otherChanges;
     private @Nullable Bulletin whole;
@@ -111,6 +112,15 @@ final class SealTable {
         }
     }
 
+    /** Until when, by the cluster clock, some group has so many updates that all cut their blocks less often. */
+    long crowdedUntil() {
+        return crowdedUntil;
+    }
+
+    void crowd(long until) {
+        crowdedUntil = Math.max(crowdedUntil, until);
+    }
+
     void want(long stamp) {
         if (stamp > wanted) {
             wanted = stamp;
@@ -127,8 +137,11 @@ final class SealTable {
     }
 
     Bulletin rowsOf(List<Integer> groups) {
-        Encoder out =
-                new Encoder(32 + 16 * groups.size()).i64(wanted).i64(newest).varint(groups.size());
+        Encoder out = new Encoder(32 + 16 * groups.size())
+                .i64(wanted)
+                .i64(crowdedUntil)
+                .i64(newest)
+                .varint(groups.size());
         for (int group : groups) {
             out.varint(group)
                     .varint(node.topology().replicaOf(leaders.node(group)))
@@ -144,6 +157,7 @@ final class SealTable {
         Topology topology = node.topology();
         othersWanted = Math.max(othersWanted, in.i64());
         want(othersWanted);
+        crowd(in.i64());
         long base = in.i64();
         for (int left = in.count(); left > 0; left--) {
             int group = in.below(Topology.MOST_GROUPS);

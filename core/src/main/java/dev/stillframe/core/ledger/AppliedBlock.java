@@ -163,14 +163,6 @@ public final class AppliedBlock {
         return new Checkpoint(height(), encoded.toBytes(), state());
     }
 
-    public Written written() {
-        var written = new Written.Builder();
-        for (Changes.Cursor row = changes.cursor(); row.next(); ) {
-            written.add(row.key());
-        }
-        return written.build();
-    }
-
     long changedBytes() {
         return (long) changes.bytes() + internal.bytes();
     }

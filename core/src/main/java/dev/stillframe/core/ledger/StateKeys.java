@@ -18,7 +18,6 @@ import java.util.Set;
 public final class StateKeys {
     public static final int MAX_BYTES = 1024;
     public static final long NO_TABLE = 0;
-    public static final int TABLE_SLOTS = 1 << 10;
 
     /** The platform's own tables. Their order is part of the stored format. */
     public enum Space {
@@ -84,11 +83,6 @@ public final class StateKeys {
         return key.length < Long.BYTES || key[0] >= 0 ? NO_TABLE : new Decoder(key).i64();
     }
 
-    /** Names a table in streams of changes, by its prefix. A collision costs a result its reuse, never a wrong answer. */
-    public static int tableSlot(long prefix) {
-        return (int) prefix & (TABLE_SLOTS - 1);
-    }
-
     /** The first key after all of those that start with a prefix. */
     public static byte[] after(byte[] prefix) {
         int last = prefix.length - 1;
@@ -122,16 +116,5 @@ public final class StateKeys {
     public static List<Entry> ofTable(Rows rows, long prefix, int limit) {
         byte[] from = new Encoder(Long.BYTES).i64(prefix).toBytes();
         return rows.scan(from, after(from), limit, 1 << 20, false);
-    }
-
-    /** Names a key in streams of changes. A collision costs a fetch, never a wrong answer. */
-    public static int hash(byte[] key) {
-        Decoder in = new Decoder(key);
-        long hash = key.length;
-        while (in.remaining() > 0) {
-            hash = (hash ^ (in.remaining() >= Long.BYTES ? in.i64() : in.u8())) * 0x9E3779B97F4A7C15L;
-            hash ^= hash >>> 32;
-        }
-        return (int) hash;
     }
 }

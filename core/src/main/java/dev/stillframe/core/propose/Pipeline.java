@@ -65,6 +65,10 @@ final class Pipeline {
         return branch;
     }
 
+    int reproducers() {
+        return panel.reproducers();
+    }
+
     int size() {
         return cuts.size();
     }

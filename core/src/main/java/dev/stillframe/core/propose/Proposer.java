@@ -61,6 +61,8 @@ public final class Proposer {
     private final ServiceJobs worker;
     private final Turnstile turnstile = new Turnstile();
     private final Pipeline pipeline;
+    private final Horizon horizon;
+    private final Crowding crowding;
     private final Mail mail;
     private final Mover mover;
     private final JobQueue chores = new JobQueue(this::ended);
@@ -72,6 +74,7 @@ public final class Proposer {
     /** Since when each block has had no room for {@link #MOST_LEFT_OVER} updates, or 0. */
     private long overrunSince;
 
+    private boolean leftOver;
     private long lastStamp;
     private boolean abdicated;
     private long offeredTick;
@@ -101,6 +104,8 @@ public final class Proposer {
         this.node = parts.node();
         this.ledger = parts.ledger();
         this.raft = parts.raft();
+        this.horizon = horizon;
+        this.crowding = new Crowding(node, horizon);
         this.worker = parts.worker();
         Seals seals = new Seals(node, horizon, ledger.certified().stamp());
         this.hold = seals.hold();
@@ -155,6 +160,9 @@ public final class Proposer {
             leading.replies()
                     .refuse(ticket, new Failure(Code.OVERLOADED, "the leader has more updates than it can run"));
             return;
+        }
+        if (forward.command() instanceof Command.Call) {
+            crowding.arrived(leading.replies().waitingCount() > 1);
         }
         leading.backlog().add(bytes);
         turnstile.pass(() -> add(jobFor(ticket)));
@@ -247,6 +255,11 @@ public final class Proposer {
         node.timers().wakeIn(period - node.clock().now() % period);
     }
 
+    /** The followers that must have each block at once, to reproduce the next. A bit stands for each. */
+    public int reproducers() {
+        return pipeline.reproducers();
+    }
+
     public void abdicate() {
         abdicated = true;
         leading.backlog().close();
@@ -265,10 +278,9 @@ public final class Proposer {
         mail.gauges(gauge);
     }
 
-    /** A block costs some thirty batches, and a sync on every replica, so a busy leader skips ticks. A grid's are longer. */
+    /** Updates that the last block had no room for do not wait out a crowd's interval. */
     private long intervalMicros() {
-        int busyTicks = node.settings().hasGrid() ? 2 : 3;
-        return node.settings().blockIntervalMicros() * (node.load().isPaced() ? busyTicks : 1);
+        return leftOver ? node.settings().blockIntervalMicros() : horizon.blockIntervalMicros();
     }
 
     private long tick() {
@@ -370,7 +382,9 @@ public final class Proposer {
 
     private void conclude(Cut cut, Map<Channel, Long> pruned) {
         chores.settle(cut);
-        boolean overrun = updates.settle(cut) >= MOST_LEFT_OVER;
+        int unattempted = updates.settle(cut);
+        leftOver = unattempted > 0;
+        boolean overrun = unattempted >= MOST_LEFT_OVER;
         overrunSince = !overrun ? 0 : overrunSince != 0 ? overrunSince : node.now();
         Runnable pruneLater = () -> pruned.forEach((channel, upTo) -> prunes.merge(channel, upTo, Math::max));
         if (cut.product() == null) {

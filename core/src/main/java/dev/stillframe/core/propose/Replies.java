@@ -60,6 +60,7 @@ public final class Replies {
     private final PriorityQueue<Held> held = new PriorityQueue<>(BY_STAMP);
     private final PriorityQueue<Held> barriers = new PriorityQueue<>(BY_STAMP);
     private long forgottenUpTo;
+    private int waitingCount;
 
     /** {@code term} is the one that this node leads, or 0 if it has led none since it started. */
     public Replies(Node node, Leaders leaders, long term) {
@@ -91,6 +92,7 @@ public final class Replies {
         }
         if (known == null) {
             taken.put(ticket.attempt(), new Taken(ticket));
+            waitingCount++;
             return true;
         }
         known.deadlineAt = ticket.deadlineAt();
@@ -101,6 +103,7 @@ public final class Replies {
         // A reply too large to keep is made again from its receipt.
         boolean again = known.waiting == null;
         known.waiting = ticket;
+        waitingCount += again ? 1 : 0;
         return again;
     }
 
@@ -129,6 +132,11 @@ public final class Replies {
     /** Replies once this group has sealed the stamp. */
     void passBarrier(Ticket ticket, long stamp) {
         barriers.add(new Held(stamp, takenFor(ticket), new Answer(new byte[0]), null));
+    }
+
+    /** The commands that have had no reply yet. */
+    int waitingCount() {
+        return waitingCount;
     }
 
     int heldCount() {
@@ -193,6 +201,7 @@ public final class Replies {
         Settled settled = new Settled(ticket.attempt(), term, stamp, response, place, movedTo);
         node.outbox().send(ticket.route(), settled);
         command.waiting = null;
+        waitingCount--;
         command.reply = response instanceof Answer answer && answer.json().length > MOST_KEPT_BYTES ? null : settled;
     }
 }

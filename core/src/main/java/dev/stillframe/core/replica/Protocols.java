@@ -58,7 +58,7 @@ final class Protocols {
         this.tokens = new Tokens(node.settings().tokenSecret());
         OwnRows own = voter == null ? null : voter.rows;
         this.fetches = new Fetches(node, store, own);
-        this.submissions = new Submissions(node, tokens, leaders, horizon, fetches::steadyReplica);
+        this.submissions = new Submissions(node, tokens, leaders, horizon);
         this.feeds = new Feeds(node, store, frames);
         LongPredicate knowsCodeAt;
         if (voter == null) {

@@ -174,6 +174,9 @@ final class Replication implements Raft.Events {
             abstaining = !abstaining;
             raft.abstain(abstaining);
         }
+        if (proposer != null && certifier != null) {
+            raft.insistOn(horizon.isCrowded() ? proposer.reproducers() | certifier.eager() : Raft.EVERY_FOLLOWER);
+        }
         node.timers().wakeIn(raft.turn());
         if (ledger.tip().height() < raft.lastIndex() && raft.isLeader()) {
             applier.catchUp();

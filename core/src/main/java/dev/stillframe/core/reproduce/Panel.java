@@ -110,6 +110,11 @@ public final class Panel {
         return decision;
     }
 
+    /** The followers whose findings it waits for, a bit for each. */
+    public int reproducers() {
+        return open.isEmpty() || open.element().rounds == 0 ? 1 << usual : -1;
+    }
+
     /** Forgets every block. */
     public void clear() {
         open.clear();

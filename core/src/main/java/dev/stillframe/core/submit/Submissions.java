@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,14 @@ public final class Submissions {
     private static final long PROBE_MICROS = 25_000;
     private static final long SHUN_MICROS = 200_000;
 
+    /** In a crowd, a leader gets each node's updates together, this long before the tick at which it would cut them anyway. */
+    private static final long LEAD_MICROS = 3_000;
+
+    /** So many are worth a batch at any time, and would keep a leader busy past its tick. */
+    private static final int BATCH = 128;
+
     private static final class Submission {
+        final long number;
         final int group;
         final Command command;
         final long after;
@@ -52,7 +58,8 @@ public final class Submissions {
 
         boolean earlierInDoubt;
 
-        Submission(int group, Command command, long after, long deadlineAt, Done done) {
+        Submission(long number, int group, Command command, long after, long deadlineAt, Done done) {
+            this.number = number;
             this.group = group;
             this.command = command;
             this.after = after;
@@ -65,24 +72,31 @@ public final class Submissions {
     private final Tokens tokens;
     private final Leaders leaders;
     private final Horizon horizon;
-    private final IntUnaryOperator steadyReplicas;
+
     private final Map<Long, Submission> open = new LinkedHashMap<>();
-    private final Traffic traffic;
+    private final List<Submission> unsent = new ArrayList<>();
+    private final int[] counts;
+    private final long[] settledAt;
     private final long[] shunnedUntil;
     private final long[] probeAt;
+
+    /** Until then, no command needs anything unless a leader changes. */
+    private long reviewAt = Long.MAX_VALUE;
+
+    private long reviewedLeaders;
+    private long sendAt;
     private long nextNumber;
     private long bytes;
     private int rotation;
 
-    /** {@code steadyReplicas} gives the replica of each group that this node fetches from. */
-    public Submissions(Node node, Tokens tokens, Leaders leaders, Horizon horizon, IntUnaryOperator steadyReplicas) {
-        this.steadyReplicas = steadyReplicas;
+    public Submissions(Node node, Tokens tokens, Leaders leaders, Horizon horizon) {
         this.node = node;
         this.tokens = tokens;
         this.leaders = leaders;
         this.horizon = horizon;
         this.nextNumber = node.host().random().nextLong();
-        this.traffic = new Traffic(node);
+        this.counts = new int[node.settings().groupRoom()];
+        this.settledAt = new long[counts.length];
         this.shunnedUntil = new long[node.settings().nodeRoom()];
         this.probeAt = new long[node.settings().groupRoom()];
     }
@@ -90,8 +104,12 @@ public final class Submissions {
     /** {@code done} is called once, by the deadline. */
     public void submit(int group, Command command, long after, long deadlineAt, Done done) {
         hold(command.bytes());
-        traffic.submitted(group);
-        open.put(nextNumber++, new Submission(group, command, after, deadlineAt, done));
+        var submission = new Submission(nextNumber++, group, command, after, deadlineAt, done);
+        open.put(submission.number, submission);
+        counts[group]++;
+        long waitMicros = command instanceof Command.Call ? microsToGather(deadlineAt) : 0;
+        sendAt = unsent.isEmpty() ? node.now() + waitMicros : Math.min(sendAt, node.now() + waitMicros);
+        unsent.add(submission);
     }
 
     public int count() {
@@ -99,9 +117,7 @@ public final class Submissions {
     }
 
     public long count(int group) {
-        return open.values().stream()
-                .filter(submission -> submission.group == group)
-                .count();
+        return counts[group];
     }
 
     public long bytes(int group) {
@@ -118,7 +134,7 @@ public final class Submissions {
     public void receive(Settled settled) {
         Submission submission = open.get(settled.attempt().number());
         if (submission != null && (settled.stamp() > 0 || settled.term() == submission.term)) {
-            traffic.settled(submission.group);
+            settledAt[submission.group] = node.now();
             if (node.topology().hasGroup(settled.movedTo())) {
                 sendOn(settled.attempt().number(), submission, settled.movedTo());
             } else {
@@ -132,11 +148,14 @@ public final class Submissions {
      * there. Those of idempotency keys went with the shard, so only the new group can tell.
      */
     private void sendOn(long number, Submission old, int group) {
-        var next = new Submission(group, old.command, old.after, old.deadlineAt, old.done);
+        var next = new Submission(nextNumber++, group, old.command, old.after, old.deadlineAt, old.done);
         next.earlierInDoubt =
                 old.command instanceof Command.Call call && call.request().idempotencyKey() != null;
         open.remove(number);
-        open.put(nextNumber++, next);
+        open.put(next.number, next);
+        counts[old.group]--;
+        counts[group]++;
+        reviewAt = 0;
     }
 
     public void receive(Redirect redirect) {
@@ -144,6 +163,7 @@ public final class Submissions {
         Submission submission = open.get(redirect.attempt().number());
         if (submission != null && redirect.term() > 0 && redirect.term() == submission.term) {
             submission.redirected = true;
+            reviewAt = 0;
             submission.inDoubt &= !redirect.neverProposed();
         }
     }
@@ -154,21 +174,43 @@ public final class Submissions {
     }
 
     public void turn() {
-        List<Long> late = new ArrayList<>();
-        open.forEach((number, submission) -> {
-            if (node.timers().isDue(submission.deadlineAt) || !node.topology().hasGroup(submission.group)) {
-                late.add(number);
-            } else if (node.clock().isSet()) {
-                pursue(number, submission);
-            }
-        });
-        late.forEach(number -> end(number, timedOut(Objects.requireNonNull(open.get(number))), 0));
+        if (!unsent.isEmpty() && (unsent.size() >= BATCH || node.timers().isDue(sendAt))) {
+            List<Submission> due = List.copyOf(unsent);
+            unsent.clear();
+            due.forEach(this::review);
+        }
+        if (!open.isEmpty()
+                && (leaders.version() != reviewedLeaders || node.timers().isDue(reviewAt))) {
+            reviewedLeaders = leaders.version();
+            reviewAt = Long.MAX_VALUE;
+            unsent.clear();
+            List.copyOf(open.values()).forEach(this::review);
+            node.timers().wakeAt(reviewAt);
+        }
     }
 
-    private void pursue(long number, Submission submission) {
+    private long microsToGather(long deadlineAt) {
+        long interval = horizon.blockIntervalMicros();
+        boolean gathers = horizon.isCrowded() && deadlineAt - node.now() > 4 * interval;
+        return gathers ? Math.max(0, interval - node.clock().now() % interval - LEAD_MICROS) : 0;
+    }
+
+    private void review(Submission submission) {
+        if (submission.deadlineAt <= node.now() || !node.topology().hasGroup(submission.group)) {
+            end(submission.number, timedOut(submission), 0);
+            return;
+        }
+        boolean withLeader = node.clock().isSet() && pursue(submission);
+        // One that has no leader to wait for is looked at in every turn.
+        reviewAt = Math.min(reviewAt, withLeader ? Math.min(submission.retryAt, submission.deadlineAt) : 0);
+        node.timers().wakeAt(submission.deadlineAt);
+    }
+
+    /** Returns whether the command is now with the leader of the newest term. */
+    private boolean pursue(Submission submission) {
         if (submission.attempt == null) {
             long expires = node.clock().now() + submission.deadlineAt - node.now() + Identity.Attempt.SLACK_MICROS;
-            submission.attempt = new Identity.Attempt(expires, number);
+            submission.attempt = new Identity.Attempt(expires, submission.number);
         }
         long term = leaders.term(submission.group);
         int leader = leaders.node(submission.group);
@@ -181,18 +223,18 @@ public final class Submissions {
             send(submission, submission.attempt, leader);
         } else if (term != submission.term || term == 0 || submission.redirected) {
             probe(submission.group, submission.attempt);
+            return false;
         } else if (node.timers().isDue(submission.retryAt) && !excuse(submission)) {
             node.overdue(leader);
             send(submission, submission.attempt, leader);
             probe(submission.group, submission.attempt);
         }
+        return true;
     }
 
     /** A busy leader that is settling other commands is slow, not gone, and second copies would only make it slower. */
     private boolean excuse(Submission submission) {
-        if (submission.excused
-                || !traffic.isHot(submission.group)
-                || !traffic.hasSettledWithin(submission.group, RESEND_MICROS)) {
+        if (submission.excused || !horizon.isCrowded() || node.now() - settledAt[submission.group] >= RESEND_MICROS) {
             return false;
         }
         submission.excused = true;
@@ -205,7 +247,7 @@ public final class Submissions {
         // The leader gives up a little sooner, so that its refusal, which is certain, beats this node's doubt.
         long left = submission.deadlineAt - node.now();
         long allowed = left - Math.min(left / 4, RESEND_MICROS);
-        Route route = submission.sends == 0 ? firstRoute(leader) : routeTo(leader);
+        Route route = routeTo(leader);
         node.outbox()
                 .send(
                         route,
@@ -230,21 +272,6 @@ public final class Submissions {
             Route route = routeTo(node.topology().node(group, replica));
             node.outbox().send(route, new Forward(attempt, 0, false, 0, 0, wayBack(route), new Command.Barrier()));
         }
-    }
-
-    /**
-     * A hot leader's commands go by way of this node's counterpart in its group, which gathers them. The leader then
-     * hears from its few followers, and not from every node. A second copy goes straight.
-     */
-    private Route firstRoute(int leader) {
-        int group = node.topology().groupOf(leader);
-        int counterpart = node.topology().node(group, node.settings().replica());
-        boolean gathered = traffic.isHot(group)
-                && !node.settings().hasGrid()
-                && group != node.group()
-                && steadyReplicas.applyAsInt(group) == node.settings().replica()
-                && node.now() >= shunnedUntil[counterpart];
-        return gathered ? new Route(leader, counterpart) : routeTo(leader);
     }
 
     /** A replica that its own group reaches slowly, or not at all, goes there by way of another group's leader. */
@@ -279,6 +306,7 @@ public final class Submissions {
 
     private void end(long number, Response response, long stamp) {
         Submission submission = Objects.requireNonNull(open.remove(number));
+        counts[submission.group]--;
         hold(-submission.command.bytes());
         submission.done.settled(response, stamp);
     }

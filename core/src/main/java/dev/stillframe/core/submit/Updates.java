@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes clients' updates: checks each, finds its shard, and submits it to that group's leader. */
 public final class Updates {
-    private static final int MOST_OPEN = 2048;
+    private static final int LEAST_MOST_OPEN = 2048;
+    private static final int HEAP_BYTES_PER_OPEN = 128 << 10;
     private static final int MOST_OPEN_HEAP_PERCENT = 10;
 
     /** These are bounded by their number alone, so that large ones cannot crowd them out. */
@@ -39,6 +40,7 @@ public final class Updates {
     private record Unplaced(Open update, Catalog catalog, Failure failure) {}
 
     private final Node node;
+    private final int mostOpen;
     private final Parser parser;
     private final LongPredicate knowsCodeAt;
     private final Catalogs catalogs;
@@ -57,6 +59,8 @@ public final class Updates {
             Tokens tokens,
             Submissions submissions) {
         this.node = node;
+        this.mostOpen =
+                Math.clamp(node.settings().heapBytes() / HEAP_BYTES_PER_OPEN, LEAST_MOST_OPEN, 8 * LEAST_MOST_OPEN);
         this.parser = new Parser(node, jobs, catalogs);
         this.knowsCodeAt = knowsCodeAt;
         this.catalogs = catalogs;
@@ -80,7 +84,7 @@ public final class Updates {
                 return;
             }
             int bytes = request.argument().length;
-            refuseIf(unplaced.size() + parser.count() >= 2 * MOST_OPEN
+            refuseIf(unplaced.size() + parser.count() >= 2 * mostOpen
                     || (bytes > SMALL_ARGUMENT_BYTES
                             && (parser.bytes() > mostBytes() || !node.memory().hasRoom(HeapBytes.of(bytes)))));
             parse(update);
@@ -118,7 +122,7 @@ public final class Updates {
         Command call = new Command.Call(request.to(parsed.shard()), small ? parsed : null);
         try {
             refuseIf((request.argument().length > SMALL_ARGUMENT_BYTES && !hasRoom(parsed.group(), call.bytes()))
-                    || (submissions.count() >= MOST_OPEN && submissions.count(parsed.group()) >= MOST_OPEN / 2));
+                    || (submissions.count() >= mostOpen && submissions.count(parsed.group()) >= mostOpen / 2));
         } catch (Refusal e) {
             update.done().accept(e.failure());
             return;

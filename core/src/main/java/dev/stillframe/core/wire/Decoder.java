@@ -66,7 +66,7 @@ public final class Decoder {
     }
 
     public int i32() {
-        return u8() << 24 | u8() << 16 | u8() << 8 | u8();
+        return (u8() << 24) | (u8() << 16) | (u8() << 8) | u8();
     }
 
     public byte[] raw(int length) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.call.Consistency;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.simulator.LinkFault;
@@ -169,7 +170,9 @@ class ChainedUpdateTest {
             stage.runFor(300);
             victim[0].start();
             cluster.awaitReady();
-            assertThat(stage.read(CLIENT, "till.sum", "'a'").outcome()).isEqualTo("" + round);
+            assertThat(stage.read(CLIENT, "till.sum", "'a'", Consistency.FRESH, false)
+                            .outcome())
+                    .isEqualTo("" + round);
         }
         assertThat(round).isGreaterThan(10);
     }

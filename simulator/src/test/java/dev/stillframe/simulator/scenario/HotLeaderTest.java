@@ -10,6 +10,7 @@ import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** One counter in the first of four groups, which the other groups' clients flood. */
@@ -29,21 +30,59 @@ class HotLeaderTest {
     private final Stage stage = new Stage(JAR, 4);
     private final Machine leader = stage.cluster.awaitLeader(0);
     private final List<Stage.Reply> updates = new ArrayList<>();
-    private int straight;
-    private int gathered;
+    private int forwarding;
 
     @Test
-    void itsFollowersGatherItsUpdates() {
+    void aCrowdMakesEveryGroupCutFewerBlocksAndEachNodeSendOneBatchForEach() {
         int door = 3 + (leader.node() + 1) % 3;
-        flood(door, 1_000);
+        flood(door, 2_000);
         countRoutesFrom(door);
+        List<Long> before = heights();
 
-        flood(door, 200);
+        flood(door, 1_000);
 
-        assertThat(gathered).isEqualTo(200);
-        assertThat(straight).isZero();
+        List<Long> after = heights();
+        IntStream.range(0, 4)
+                .forEach(group ->
+                        assertThat(after.get(group) - before.get(group)).isBetween(48L, 53L));
+        assertThat(forwarding).as("batches for 1,000 updates").isLessThanOrEqualTo(4 * 51);
         assertThat(outcomes()).containsOnly("null");
         assertThat(total()).isEqualTo(updates.size());
+    }
+
+    @Test
+    void clientsThatWaitForEachAnswerAreNotSlowed() {
+        long before = leader.replica().status().height();
+        long until = stage.cluster.timeline().nowMicros() + 6_000_000;
+        int rounds = 0;
+        for (; stage.cluster.timeline().nowMicros() < until; rounds++) {
+            List<Stage.Reply> round = IntStream.range(0, 8)
+                    .mapToObj(door -> stage.startUpdate(door, "tally.add", 1, null))
+                    .toList();
+            round.forEach(stage::await);
+        }
+
+        assertThat(rounds)
+                .as("rounds, of which a crowd's interval would allow 300")
+                .isGreaterThan(450);
+        assertThat(leader.replica().status().height() - before).isGreaterThanOrEqualTo(rounds);
+    }
+
+    @Test
+    void aCrowdsUpdatesGoOnWhicheverFollowerStops() {
+        flood(3, 2_000);
+        for (int follower = 1; follower < 3; follower++) {
+            Machine victim = stage.cluster.machine((leader.node() + follower) % 3);
+            victim.pause();
+            flood(3, 200);
+            long height = leader.replica().status().height();
+            flood(3, 200);
+            assertThat(leader.replica().status().height() - height).isGreaterThanOrEqualTo(9);
+            assertThat(leader.replica().status().lagMs()).isLessThan(30);
+            victim.resume();
+            flood(3, 500);
+        }
+        assertThat(outcomes()).containsOnly("null");
     }
 
     @Test
@@ -65,12 +104,10 @@ class HotLeaderTest {
         assertThat(total()).isEqualTo(outcomes.stream().filter("null"::equals).count());
     }
 
-    /** An update each millisecond, beside enough reads to make the door a busy node. */
+    /** An update each millisecond. */
     private void flood(int door, int millis) {
         for (int passed = 0; passed < millis; passed++) {
-            for (int i = 0; i < 8; i++) {
-                stage.startRead(door, "tally.total", 1 + 8 * updates.size() + i);
-            }
+
             updates.add(stage.startUpdate(door, "tally.add", 1, null));
             stage.runFor(1);
         }
@@ -82,14 +119,21 @@ class HotLeaderTest {
             @Override
             public void sent(Machine machine, int to, byte[] batch) {
                 Decoder in = new Decoder(batch, Long.BYTES, batch.length - Long.BYTES);
+                boolean forwards = false;
                 while (machine.node() == door && in.remaining() > 0) {
-                    Tag tag = in.oneOf(Tag.values());
+                    forwards |= in.oneOf(Tag.values()) == Tag.FORWARD;
                     in.bytes();
-                    straight += tag == Tag.FORWARD ? 1 : 0;
-                    gathered += tag == Tag.VIA ? 1 : 0;
                 }
+                forwarding += forwards ? 1 : 0;
             }
         });
+    }
+
+    private List<Long> heights() {
+        return IntStream.range(0, 4)
+                .mapToObj(group ->
+                        stage.cluster.awaitLeader(group).replica().status().height())
+                .toList();
     }
 
     private List<String> outcomes() {

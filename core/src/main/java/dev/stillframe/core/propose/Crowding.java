@@ -1,0 +1,82 @@
+package dev.stillframe.core.propose;
+
+import dev.stillframe.core.frame.Horizon;
+import dev.stillframe.core.node.Node;
+
+/**
+ * Tells when a leader's updates are worth fewer and fuller blocks. A block costs every group far more than an update does, so
+ * that is whenever many overlap. But clients that wait for each answer before they send again would only be slowed. They give
+ * themselves away by arriving more slowly at once, and are then left alone for a while.
+ */
+final class Crowding {
+    private static final long WINDOW_MICROS = 500_000;
+    private static final long LEFT_ALONE_MICROS = 15_000_000;
+
+    /** Overlapping updates in a window: in the whole cluster if all groups are alike, and in this one at least. */
+    private static final int CROWD = 125;
+
+    private static final int LEAST_OWN_CROWD = 20;
+    private static final int SLOWED_PERCENT = 60;
+
+    private enum State {
+        CALM,
+        /** It has asked for fewer blocks, and this window will show what that does to the arrivals. */
+        TRYING,
+        CROWDED
+    }
+
+    private final Node node;
+    private final Horizon horizon;
+    private State state = State.CALM;
+    private long windowEndsAt;
+    private boolean beganCrowded;
+    private int arrivals;
+    private int overlapping;
+    private int arrivalsBefore;
+    private long aloneUntil;
+
+    Crowding(Node node, Horizon horizon) {
+        this.node = node;
+        this.horizon = horizon;
+    }
+
+    /** {@code overlaps} says whether another update is still waiting for its reply. */
+    void arrived(boolean overlaps) {
+        if (node.now() >= windowEndsAt) {
+            state = node.now() < windowEndsAt + WINDOW_MICROS ? next() : State.CALM;
+            if (state != State.CALM) {
+                horizon.crowd(WINDOW_MICROS + WINDOW_MICROS / 4);
+            }
+            windowEndsAt = node.now() + WINDOW_MICROS;
+            beganCrowded = horizon.isCrowded();
+            arrivalsBefore = arrivals;
+            arrivals = 0;
+            overlapping = 0;
+        }
+        arrivals++;
+        overlapping += overlaps ? 1 : 0;
+    }
+
+    private State next() {
+        if (state == State.TRYING && wereSlowed()) {
+            return leaveAlone();
+        }
+        if (overlapping < Math.max(LEAST_OWN_CROWD, CROWD / node.topology().groups())) {
+            return State.CALM;
+        }
+        return switch (state) {
+            // While another group's crowd lasts, there is nothing to compare with, and no need.
+            case CALM -> beganCrowded || horizon.isCrowded() || node.now() < aloneUntil ? State.CALM : State.TRYING;
+            case TRYING, CROWDED -> State.CROWDED;
+        };
+    }
+
+    private boolean wereSlowed() {
+        return 100L * arrivals < (long) SLOWED_PERCENT * arrivalsBefore;
+    }
+
+    private State leaveAlone() {
+        aloneUntil = node.now() + LEFT_ALONE_MICROS;
+        return State.CALM;
+    }
+}
