@@ -57,7 +57,11 @@ class ProvingTest {
 
     @Test
     void aReadThatFailsHasNoProof() {
-        assertThat(shop.ask(0, "front", "refuse", "")).isEqualTo(new Failure(Code.REJECTED, "closed"));
+        Failure refusal = (Failure) shop.ask(0, "front", "refuse", "");
+
+assertThat(refusal.code()).isEqualTo(Code.REJECTED);
+assertThat(refusal.message()).isEqualTo("closed");
+assertThat(refusal.position()).contains("token").doesNotContain("proof");
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.catalog.Invocation;
 import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.prefetch.Lesson;
 import dev.stillframe.core.run.Arguments;
 import dev.stillframe.core.run.Budget;
 import java.util.Objects;
@@ -49,6 +50,15 @@ final class Call implements Pending<Object>, Awaited {
     /** How it ended where it went, if it has moved and that has come back. */
     @Nullable
     Conclusion concluded;
+
+    /** Whether the {@link Prefetcher} has sought its rows already. */
+    boolean foreseen;
+
+    /** Set while the prefetcher learns from it or from a call above it, and whether it is from this one. */
+    @Nullable
+    Lesson lesson;
+
+    boolean teaches;
 
     /** Set in a chain that is traced. */
     Trace.@Nullable Span span;
@@ -166,8 +176,11 @@ final class Call implements Pending<Object>, Awaited {
         if (span != null) {
             span.endedAt = chain.chains.clock.getAsLong();
         }
-        chain.finished();
-    }
+        if (teaches && lesson != null && thrown == null) {
+lesson.end();
+}
+chain.finished();
+}
 
     /** The result of a finished call, as its caller's release reads it and out of any other run's reach. */
     @Nullable

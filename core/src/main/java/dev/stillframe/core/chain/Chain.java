@@ -249,7 +249,7 @@ public final class Chain {
             refuse(e.failure());
         }
         if (root != null) {
-            root.begin();
+            chains.prefetcher.begin(root);
         }
     }
 

@@ -23,7 +23,9 @@ public final class Chains {
     /** A thread runs one path of calls at a time, so each depth needs only one. */
     private final Allowance[] allowances;
 
-    /** The key that a run is looking for. */
+    final Prefetcher prefetcher = new Prefetcher();
+
+/** The key that a run is looking for. */
     final Encoder key = new Encoder();
 
     /** {@code clock} is monotonic, in microseconds. */
@@ -54,7 +56,12 @@ public final class Chains {
         return new Chain(this, terms, extras, opening, wake);
     }
 
-    /** The group that a node prefers for a read that may run on any shard, and asks whether a method exists. */
+    /** Drops what has been learnt of the code, so that a release that was replaced can be unloaded. */
+public void forgetCode() {
+prefetcher.forget();
+}
+
+/** The group that a node prefers for a read that may run on any shard, and asks whether a method exists. */
     public static int homeGroup(Settings settings) {
         return settings.hasGroup()
                 ? settings.group()

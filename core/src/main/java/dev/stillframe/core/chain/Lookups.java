@@ -4,6 +4,7 @@ import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.prefetch.Guesser;
 import dev.stillframe.core.state.Entry;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
@@ -17,7 +18,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One chain's way to its rows. Most are at hand in the {@link Source}. The rest it fetches, and keeps until it ends. */
-final class Lookups {
+final class Lookups implements Guesser.Rows {
     /** What {@link #range} returns if the rows are too many to bring here. */
     static final List<Entry> TOO_MANY = Collections.unmodifiableList(new ArrayList<>());
 
@@ -89,6 +90,38 @@ final class Lookups {
         Lookup lookup = lookup(new Reading(group, Range.of(key)), false, 0);
         lookup.await();
         return lookup;
+    }
+
+    @Override
+    public @Nullable Decoder peek(int group, Encoder key) {
+        return source.find(group, key.buffer(), key.size(), frame);
+    }
+
+    @Override
+    public void expect(int group, Encoder key) {
+        source.expect(group, key.buffer(), key.size());
+    }
+
+    @Override
+    public void prefetch() {
+        source.prefetch();
+    }
+
+    /** The group's code is sent for too, or a call that enters it would have to wait for that. */
+    @Override
+    public void sendFor(int group, Encoder key) {
+        Reading row = new Reading(group, Range.of(key.toBytes()));
+        if (fetched == null || !fetched.containsKey(row)) {
+            chain.chains.counters.increment(Counter.ROWS_FORESEEN);
+            lookup(row, false, 0);
+            if (source.stateOf(group, frame) == null) {
+                lookup(new Reading(group, Range.of(TouchedGroups.DEPLOYMENT_KEY)), false, 0);
+            }
+        }
+    }
+
+    void countPrefetched(int rows) {
+        chain.chains.counters.add(Counter.ROWS_READIED, rows);
     }
 
     /** Counts the rows of a run that has finished. */

@@ -126,7 +126,10 @@ final class ReadRun extends Run implements Read {
         if (row == null) {
             return haltFor(null, shard.group());
         }
-        int length = row.remaining();
+        if (call.lesson != null) {
+call.lesson.read(shard, type, key, chain.chains.key, row);
+}
+int length = row.remaining();
         if (!count(Range.ROW_OVERHEAD_BYTES + length, HeapBytes.of(length))) {
             return halt();
         }
@@ -173,7 +176,7 @@ final class ReadRun extends Run implements Read {
         }
         lastCallee = made;
         if (!gathering) {
-            made.begin();
+            chain.chains.prefetcher.begin(made);
         } else if (firstGathered == null) {
             firstGathered = made;
         }
@@ -191,9 +194,9 @@ final class ReadRun extends Run implements Read {
         Call first = firstGathered;
         gathering = false;
         firstGathered = null;
-        for (Call callee = first; callee != null; callee = callee.nextSibling) {
-            callee.begin();
-        }
+        if (first != null) {
+chain.chains.prefetcher.beginAll(first);
+}
     }
 
     @Override

@@ -31,6 +31,12 @@ public interface Source {
     @Nullable
     List<Entry> scan(int group, Range range, long frame, long maxBytes);
 
+    /** Names a row that is likely to be read soon. */
+    default void expect(int group, byte[] key, int length) {}
+
+    /** Makes the rows that are expected quicker to find, by seeking them all at once. */
+    default void prefetch() {}
+
     /** Fills or fails a lookup, later. */
     void fetch(Lookup lookup);
 

@@ -102,6 +102,16 @@ final class LaneSource implements Source {
     }
 
     @Override
+    public void expect(int group, byte[] key, int length) {
+        cursor.expect(group, key, length);
+    }
+
+    @Override
+    public void prefetch() {
+        cursor.prefetch();
+    }
+
+    @Override
     public void fetch(Lookup lookup) {
         long sealed = cursor.sealed(lookup.group());
         gather(lookup, settings.isReader() && sealed < lookup.frame() && lookup.frame() - sealed < LIVE_FEED_MICROS);
@@ -116,7 +126,7 @@ final class LaneSource implements Source {
     public @Nullable Catalog catalog(byte @Nullable [] deployment) {
         Catalog catalog = reads.catalogs.ifLoaded(deployment);
         if (catalog != null) {
-            lastCatalog = catalog;
+lastCatalog = catalog;
             remember();
         }
         return catalog;

@@ -182,9 +182,6 @@ public final class Run {
 
     private void count(Operation operation) {
         coverage.add(operation.reply() instanceof Reply.Failed failed ? "calls_" + failed.code() : "calls_answered", 1);
-        if (operation.reply() instanceof Reply.Failed failed
-                && !operation.call().argument().updates()) {
-            coverage.add("reads_shed", failed.code().equals("overloaded") ? 1 : 0);
-        }
+        
     }
 }

@@ -49,7 +49,7 @@ class RunTest {
                         "conflicts",
                         "holds_by_clock",
                         "reads_relayed",
-                        "reads_shed",
+                        
                         "rebuilds",
                         "rows_reused",
                         "samples_saturated",

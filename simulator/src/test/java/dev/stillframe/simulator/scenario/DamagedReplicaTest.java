@@ -77,15 +77,18 @@ class DamagedReplicaTest {
     /** A peer may offer the very height that the replica had reached, so no gap shows that the state was replaced. */
     @ParameterizedTest(name = "leader: {0}")
     @ValueSource(booleans = {false, true})
-    void theRowsAndResultsThatItCachedGoWithItsState(boolean leads) throws IllegalAccessException {
+    void theRowsThatItKeptGoWithItsState(boolean leads) throws IllegalAccessException {
         for (int seed = 1; seed <= 10; seed++) {
             Stage stage = new Stage(JAR, 1, Limits.DEFAULTS, 256 << 20, seed);
             stage.update(0, "shop.open", "{}").result();
             stage.runFor(500);
             Machine victim = stage.cluster.machine((stage.cluster.awaitLeader(0).node() + (leads ? 0 : 1)) % 3);
             rot(victim.replica(), "exactly 100", "exactly 999", Collections.newSetFromMap(new IdentityHashMap<>()));
-            assertThat(stage.repeat(victim.node(), "shop.page", "{}", "'exactly 999'"))
-                    .isPositive();
+            assertThat(stage.read(victim.node(), "shop.page", "{}").outcome()).isEqualTo("'exactly 999'");
+            for (int again = 0; again < 60; again++) {
+                stage.runFor(25);
+                stage.read(victim.node(), "shop.page", "{}").result();
+            }
 
             Stage.Reply copy = stage.startUpdate(victim.node(), "shop.copy", "{}", null);
             stage.cluster.await("a rebuild", () -> stage.count(Counter.STATE_TRANSFERS) > 0);

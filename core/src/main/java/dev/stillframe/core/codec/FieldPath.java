@@ -1,0 +1,94 @@
+package dev.stillframe.core.codec;
+
+import dev.stillframe.core.wire.Decoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The way through nested records to one plain value that could be part of a key. Following it runs no service code. */
+public final class FieldPath {
+    private static final int MOST_DEPTH = 3;
+    private static final int MOST_PATHS = 32;
+
+    private final RecordCodec[] records;
+    private final Component[] fields;
+    private final KeyCodec leaf;
+
+    private FieldPath(List<RecordCodec> records, List<Component> fields, KeyCodec leaf) {
+        this.records = records.toArray(new RecordCodec[0]);
+        this.fields = fields.toArray(new Component[0]);
+        this.leaf = leaf;
+    }
+
+    /** The first few in a type, in the order of their declaration. A plain type has one, which is empty. */
+    public static List<FieldPath> in(Codec type) {
+        List<FieldPath> paths = new ArrayList<>();
+        collect(type, new ArrayList<>(), new ArrayList<>(), paths);
+        return paths;
+    }
+
+    /** The parts whose bytes, one after another, make a key. Empty if they are too many or too deep. */
+    public static List<FieldPath> in(KeyCodec key) {
+        List<FieldPath> paths = new ArrayList<>();
+        return collect(key.value, new ArrayList<>(), new ArrayList<>(), paths) ? paths : List.of();
+    }
+
+    /** Returns whether it has left nothing out. */
+    private static boolean collect(Codec type, List<RecordCodec> records, List<Component> fields, List<FieldPath> paths) {
+        if (paths.size() == MOST_PATHS) {
+            return false;
+        }
+        if (!(type instanceof RecordCodec record)) {
+            try {
+                return paths.add(new FieldPath(records, fields, KeyCodec.of(type, "", 0)));
+            } catch (UnsupportedTypeException _) {
+                return false;
+            }
+        }
+        boolean whole = records.size() < MOST_DEPTH;
+        for (Component field : whole ? record.fields() : List.<Component>of()) {
+            records.add(record);
+            fields.add(field);
+            whole &= collect(field.codec(), records, fields, paths);
+            records.removeLast();
+            fields.removeLast();
+        }
+        return whole;
+    }
+
+    /** How the value at its end is written in a key. */
+    public KeyCodec leaf() {
+        return leaf;
+    }
+
+    /** Null if anything on the way is. */
+    public @Nullable Object follow(@Nullable Object value) {
+        Object at = value;
+        for (int i = 0; i < fields.length && at != null; i++) {
+            at = records[i].access.get(at, fields[i].index());
+        }
+        return at;
+    }
+
+    /** The same in a value's bytes, of which it decodes nothing else. */
+    public @Nullable Object follow(byte[] bytes, int offset, int length) {
+        Decoder in = new Decoder(bytes, offset, length);
+        for (int i = 0; i < fields.length; i++) {
+            if (!enter(in, fields[i].tag())) {
+                return i == fields.length - 1 ? fields[i].absent() : null;
+            }
+        }
+        return leaf.value.read(in);
+    }
+
+    /** Moves from the start of a record to that of one of its fields, and returns false if it has none such. */
+    private static boolean enter(Decoder in, int tag) {
+        int length = Codec.decodeLength(in);
+        for (int end = in.position() + length; in.position() < end; in.skip(Math.max(0, Codec.decodeLength(in)))) {
+            if (Component.readTag(in) == tag) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

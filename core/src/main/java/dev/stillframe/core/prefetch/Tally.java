@@ -1,0 +1,121 @@
+package dev.stillframe.core.prefetch;
+
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.catalog.Invocation;
+import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.FieldPath;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Counts, over some lessons, how often each clue was equal to each part of each row's key. */
+final class Tally {
+    private static final int MOST_SLOTS = 64;
+
+    /** A guess must have been right this often to be worth a look in memory, and this often to be worth a fetch. */
+    private static final int LIKELY_PERCENT = 50;
+
+    private static final int SURE_PERCENT = 90;
+
+    /** The votes for one row. Clues are in the order in which they were first seen, so the argument's win a tie. */
+    private static final class Votes {
+        final List<FieldPath> parts;
+        final List<Map<Clue, Integer>> byPart = new ArrayList<>();
+        final Map<Clue, Integer> forShard = new LinkedHashMap<>();
+        int forOwnShard;
+
+        Votes(TableType table) {
+            parts = FieldPath.in(table.key());
+            parts.forEach(_ -> byPart.add(new LinkedHashMap<>()));
+        }
+    }
+
+    private final Map<Slot, Votes> votes = new LinkedHashMap<>();
+    private final Map<Codec, List<FieldPath>> paths = new HashMap<>();
+    private int lessons;
+
+    /** Returns how many lessons it has had. */
+    int add(Lesson lesson) {
+        Map<Clue, Object> known = new LinkedHashMap<>();
+        for (FieldPath path : pathsIn(lesson.call.method().argument())) {
+            note(known, new Clue(null, path), path.follow(lesson.call.argument()));
+        }
+        for (Lesson.Row row : lesson.rows) {
+            if (votes.size() < MOST_SLOTS || votes.containsKey(row.slot())) {
+                vote(votes.computeIfAbsent(row.slot(), slot -> new Votes(slot.table())), row, known, lesson.call);
+            }
+            byte[] value = row.value();
+            if (value != null) {
+                for (FieldPath path : pathsIn(row.slot().table().value())) {
+                    note(known, new Clue(row.slot(), path), path.follow(value, 0, value.length));
+                }
+            }
+        }
+        return ++lessons;
+    }
+
+    /** A guess for each row whose whole key and shard follow from the argument, and from the rows guessed before it. */
+    Plan plan() {
+        Plan.Builder plan = new Plan.Builder();
+        votes.forEach((slot, cast) -> {
+            List<Clue> key = new ArrayList<>();
+            int right = cast.parts.isEmpty() ? 0 : lessons;
+            for (Map<Clue, Integer> part : cast.byPart) {
+                Clue best = best(part, plan);
+                right = best == null ? 0 : Math.min(right, part.getOrDefault(best, 0));
+                key.addAll(Stream.ofNullable(best).toList());
+            }
+            Clue shard = best(cast.forShard, plan);
+            int byShardKey = shard == null ? 0 : cast.forShard.getOrDefault(shard, 0);
+            if (slot.table().service().isSharded()) {
+                right = Math.min(right, Math.max(byShardKey, cast.forOwnShard));
+            }
+            if (100 * right >= LIKELY_PERCENT * lessons) {
+                plan.add(slot, key, byShardKey > cast.forOwnShard ? shard : null, 100 * right >= SURE_PERCENT * lessons);
+            }
+        });
+        return plan.build();
+    }
+
+    private static void vote(Votes cast, Lesson.Row row, Map<Clue, Object> known, Invocation call) {
+        ServiceType service = row.slot().table().service();
+        cast.forOwnShard += row.shard() == call.shard() ? 1 : 0;
+        known.forEach((clue, value) -> {
+            for (int part = 0; part < cast.parts.size(); part++) {
+                if (value.equals(cast.parts.get(part).follow(row.key()))) {
+                    cast.byPart.get(part).merge(clue, 1, Integer::sum);
+                }
+            }
+            if (service.isSharded() && service.shardOf(clue.path().leaf(), value) == row.shard().index()) {
+                cast.forShard.merge(clue, 1, Integer::sum);
+            }
+        });
+    }
+
+    private static @Nullable Clue best(Map<Clue, Integer> cast, Plan.Builder plan) {
+        Clue best = null;
+        int most = 0;
+        for (Map.Entry<Clue, Integer> each : cast.entrySet()) {
+            if (each.getValue() > most && plan.canFollow(each.getKey())) {
+                best = each.getKey();
+                most = each.getValue();
+            }
+        }
+        return best;
+    }
+
+    private static void note(Map<Clue, Object> known, Clue clue, @Nullable Object value) {
+        if (value != null && Plan.fitsInKey(value)) {
+            known.put(clue, value);
+        }
+    }
+
+    private List<FieldPath> pathsIn(Codec type) {
+        return paths.computeIfAbsent(type, FieldPath::in);
+    }
+}
