@@ -1,5 +1,7 @@
 package dev.stillframe.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
@@ -29,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Each bug that a seed has found, as a story of its own, because a seed tells another once the code changes. */
 class RegressionTest {
@@ -265,8 +266,9 @@ class RegressionTest {
             runFor(5 * MILLISECOND);
         }
         // It has left the window by the time that any fetch arrives, so only a node of that group can answer.
-assertThat(first.getFirst()).isInstanceOf(Answer.class);
-assertThat(cluster.machine(0).replica().counters().get(Counter.READS_RELAYED)).isOne();
+        assertThat(first.getFirst()).isInstanceOf(Answer.class);
+        assertThat(cluster.machine(0).replica().counters().get(Counter.READS_RELAYED))
+                .isOne();
         runFor(1_400 * MILLISECOND);
 
         cluster.network().add(LinkFault.lag(Set.of(1), Set.of(0), 150 * MILLISECOND));

@@ -59,9 +59,9 @@ class ProvingTest {
     void aReadThatFailsHasNoProof() {
         Failure refusal = (Failure) shop.ask(0, "front", "refuse", "");
 
-assertThat(refusal.code()).isEqualTo(Code.REJECTED);
-assertThat(refusal.message()).isEqualTo("closed");
-assertThat(refusal.position()).contains("token").doesNotContain("proof");
+        assertThat(refusal.code()).isEqualTo(Code.REJECTED);
+        assertThat(refusal.message()).isEqualTo("closed");
+        assertThat(refusal.position()).contains("token").doesNotContain("proof");
     }
 
     @Test

@@ -177,10 +177,10 @@ final class Call implements Pending<Object>, Awaited {
             span.endedAt = chain.chains.clock.getAsLong();
         }
         if (teaches && lesson != null && thrown == null) {
-lesson.end();
-}
-chain.finished();
-}
+            lesson.end();
+        }
+        chain.finished();
+    }
 
     /** The result of a finished call, as its caller's release reads it and out of any other run's reach. */
     @Nullable

@@ -25,7 +25,7 @@ public final class Chains {
 
     final Prefetcher prefetcher = new Prefetcher();
 
-/** The key that a run is looking for. */
+    /** The key that a run is looking for. */
     final Encoder key = new Encoder();
 
     /** {@code clock} is monotonic, in microseconds. */
@@ -57,11 +57,11 @@ public final class Chains {
     }
 
     /** Drops what has been learnt of the code, so that a release that was replaced can be unloaded. */
-public void forgetCode() {
-prefetcher.forget();
-}
+    public void forgetCode() {
+        prefetcher.forget();
+    }
 
-/** The group that a node prefers for a read that may run on any shard, and asks whether a method exists. */
+    /** The group that a node prefers for a read that may run on any shard, and asks whether a method exists. */
     public static int homeGroup(Settings settings) {
         return settings.hasGroup()
                 ? settings.group()

@@ -127,9 +127,9 @@ final class ReadRun extends Run implements Read {
             return haltFor(null, shard.group());
         }
         if (call.lesson != null) {
-call.lesson.read(shard, type, key, chain.chains.key, row);
-}
-int length = row.remaining();
+            call.lesson.read(shard, type, key, chain.chains.key, row);
+        }
+        int length = row.remaining();
         if (!count(Range.ROW_OVERHEAD_BYTES + length, HeapBytes.of(length))) {
             return halt();
         }
@@ -195,8 +195,8 @@ int length = row.remaining();
         gathering = false;
         firstGathered = null;
         if (first != null) {
-chain.chains.prefetcher.beginAll(first);
-}
+            chain.chains.prefetcher.beginAll(first);
+        }
     }
 
     @Override

@@ -34,7 +34,8 @@ public final class FieldPath {
     }
 
     /** Returns whether it has left nothing out. */
-    private static boolean collect(Codec type, List<RecordCodec> records, List<Component> fields, List<FieldPath> paths) {
+    private static boolean collect(
+            Codec type, List<RecordCodec> records, List<Component> fields, List<FieldPath> paths) {
         if (paths.size() == MOST_PATHS) {
             return false;
         }

@@ -18,8 +18,8 @@ public enum Counter {
     ROWS_FETCHED("rows and ranges asked of other nodes"),
 
     ROWS_FORESEEN("rows that were fetched before a call had asked for them"),
-ROWS_READIED("rows that were sought in the store all at once, ahead of the calls that were likely to read them"),
-ROWS_COPIED("rows that came as part of a whole table"),
+    ROWS_READIED("rows that were sought in the store all at once, ahead of the calls that were likely to read them"),
+    ROWS_COPIED("rows that came as part of a whole table"),
     ROWS_SERVED("rows and ranges sent to other nodes"),
 
     MESSAGES_PASSED("messages passed on across a grid"),

@@ -42,7 +42,9 @@ public final class Guesser {
             for (Plan.Guess guess : level) {
                 for (int call = 0; call < count; call++) {
                     int base = call * width;
-                    int group = repeats(guess, values, base, width) ? Topology.NO_GROUP : writeKey(plan, guess, calls[call], values, base);
+                    int group = repeats(guess, values, base, width)
+                            ? Topology.NO_GROUP
+                            : writeKey(plan, guess, calls[call], values, base);
                     if (group != Topology.NO_GROUP) {
                         rows.expect(group, key);
                         expected++;
@@ -82,7 +84,8 @@ public final class Guesser {
         }
     }
 
-    private void takeYields(Plan plan, Plan.Guess guess, Invocation call, @Nullable Object[] values, int base, Rows rows) {
+    private void takeYields(
+            Plan plan, Plan.Guess guess, Invocation call, @Nullable Object[] values, int base, Rows rows) {
         int width = plan.clues.length;
         if (repeats(guess, values, base, width)) {
             for (int clue : guess.yields()) {
@@ -134,10 +137,13 @@ public final class Guesser {
         return key.size() <= StateKeys.MAX_BYTES ? shard.group() : Topology.NO_GROUP;
     }
 
-    private static @Nullable Shard shardOf(Plan plan, Plan.Guess guess, Shard own, @Nullable Object[] values, int base) {
+    private static @Nullable Shard shardOf(
+            Plan plan, Plan.Guess guess, Shard own, @Nullable Object[] values, int base) {
         ServiceType service = guess.table().service();
         if (guess.shard() == Plan.NO_CLUE) {
-            return service == own.service() ? own : own.placement().shardsOf(service).getFirst();
+            return service == own.service()
+                    ? own
+                    : own.placement().shardsOf(service).getFirst();
         }
         Object shardKey = values[base + guess.shard()];
         return shardKey == null || !Plan.fitsInKey(shardKey)

@@ -67,16 +67,29 @@ public final class Plan {
         }
 
         void add(Slot slot, List<Clue> key, @Nullable Clue shard, boolean sure) {
-            rows.add(new Row(slot, key.stream().mapToInt(this::number).toArray(), shard == null ? NO_CLUE : number(shard), sure));
-            levels.put(slot, Stream.concat(key.stream(), Stream.ofNullable(shard)).mapToInt(this::levelAfter).max().orElse(0));
+            rows.add(new Row(
+                    slot,
+                    key.stream().mapToInt(this::number).toArray(),
+                    shard == null ? NO_CLUE : number(shard),
+                    sure));
+            levels.put(
+                    slot,
+                    Stream.concat(key.stream(), Stream.ofNullable(shard))
+                            .mapToInt(this::levelAfter)
+                            .max()
+                            .orElse(0));
         }
 
         Plan build() {
-            Guess[][] guesses = new Guess[levels.values().stream().mapToInt(level -> level + 1).max().orElse(0)][];
-            Arrays.setAll(guesses, level -> rows.stream()
-                    .filter(row -> levels.getOrDefault(row.slot(), 0) == level)
-                    .map(row -> new Guess(row.slot().table(), row.key(), row.shard(), row.sure(), cluesOf(row.slot())))
-                    .toArray(Guess[]::new));
+            Guess[][] guesses = new Guess
+                    [levels.values().stream().mapToInt(level -> level + 1).max().orElse(0)][];
+            Arrays.setAll(
+                    guesses,
+                    level -> rows.stream()
+                            .filter(row -> levels.getOrDefault(row.slot(), 0) == level)
+                            .map(row -> new Guess(
+                                    row.slot().table(), row.key(), row.shard(), row.sure(), cluesOf(row.slot())))
+                            .toArray(Guess[]::new));
             return new Plan(clues.stream().map(Clue::path).toArray(FieldPath[]::new), cluesOf(null), guesses);
         }
 

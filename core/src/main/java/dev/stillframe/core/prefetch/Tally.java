@@ -76,7 +76,8 @@ final class Tally {
                 right = Math.min(right, Math.max(byShardKey, cast.forOwnShard));
             }
             if (100 * right >= LIKELY_PERCENT * lessons) {
-                plan.add(slot, key, byShardKey > cast.forOwnShard ? shard : null, 100 * right >= SURE_PERCENT * lessons);
+                plan.add(
+                        slot, key, byShardKey > cast.forOwnShard ? shard : null, 100 * right >= SURE_PERCENT * lessons);
             }
         });
         return plan.build();
@@ -91,7 +92,8 @@ final class Tally {
                     cast.byPart.get(part).merge(clue, 1, Integer::sum);
                 }
             }
-            if (service.isSharded() && service.shardOf(clue.path().leaf(), value) == row.shard().index()) {
+            if (service.isSharded()
+                    && service.shardOf(clue.path().leaf(), value) == row.shard().index()) {
                 cast.forShard.merge(clue, 1, Integer::sum);
             }
         });

@@ -5,7 +5,6 @@ import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
-import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.chain.Chains;
 import dev.stillframe.core.chain.Extras;
 import dev.stillframe.core.frame.Tokens;
@@ -104,8 +103,8 @@ public final class Lane {
         if (now >= nextReviewAt) {
             review();
         }
-        
-long endsAt = now + TURN_MICROS;
+
+        long endsAt = now + TURN_MICROS;
         for (int left = slow ? 1 : TURN_TASKS; left > 0 && hasWork() && now < endsAt; left--) {
             if (woken.isEmpty()) {
                 begin(arrived.remove());
@@ -217,8 +216,6 @@ long endsAt = now + TURN_MICROS;
         task.ready = true;
         arrived.add(task);
     }
-
-    
 
     private boolean hasWork() {
         return !woken.isEmpty() || !arrived.isEmpty();

@@ -126,7 +126,7 @@ final class LaneSource implements Source {
     public @Nullable Catalog catalog(byte @Nullable [] deployment) {
         Catalog catalog = reads.catalogs.ifLoaded(deployment);
         if (catalog != null) {
-lastCatalog = catalog;
+            lastCatalog = catalog;
             remember();
         }
         return catalog;
@@ -162,6 +162,9 @@ lastCatalog = catalog;
             reads.post(() -> errands.forEach(reads.fetches::start));
         }
         if (now >= forgetAt) {
+            if (lastCatalog != null && lastCatalog != reads.catalogs.latest()) {
+                lane.chains.forgetCode();
+            }
             Arrays.fill(known, null);
             loans.clear();
             lastCatalog = null;

@@ -5,6 +5,7 @@ import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
+import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.chain.Footprint;
 import dev.stillframe.core.fetch.Fetches;
@@ -71,6 +72,7 @@ public final class Reads {
     /** Set where the host has opened no lanes. */
     private @Nullable OwnLanes ownLanes;
 
+    private Catalog code = Catalog.EMPTY;
     private int credit = MOST_CREDIT;
 
     public Reads(Node node, Parts parts) {
@@ -134,6 +136,10 @@ public final class Reads {
         ensureLanes();
         footprint.reconcile(node.memory());
         fetches.checkLoans();
+        if (code != catalogs.latest()) {
+            code = catalogs.latest();
+            assignments.lanes().forEach(lane -> lane.post(lane.chains::forgetCode));
+        }
         if (ownLanes != null) {
             ownLanes.turn(mailbox);
         }

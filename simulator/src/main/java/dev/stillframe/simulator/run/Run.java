@@ -182,6 +182,5 @@ public final class Run {
 
     private void count(Operation operation) {
         coverage.add(operation.reply() instanceof Reply.Failed failed ? "calls_" + failed.code() : "calls_answered", 1);
-        
     }
 }

@@ -49,7 +49,6 @@ class RunTest {
                         "conflicts",
                         "holds_by_clock",
                         "reads_relayed",
-                        
                         "rebuilds",
                         "rows_reused",
                         "samples_saturated",

@@ -3,12 +3,8 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.link.Tag;
 import dev.stillframe.core.metrics.Counter;
-import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.simulator.LinkFault;
-import dev.stillframe.simulator.Machine;
-import dev.stillframe.simulator.Observer;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +24,6 @@ class RelayedReadsTest {
     private final SimulatedCluster cluster = stage.cluster;
     private final int leader = cluster.awaitLeader(0).node();
     private final int stray = (leader + 1) % 3;
-    
 
     @BeforeEach
     void cutItOffForLongerThanItCanVouch() {
@@ -64,6 +59,4 @@ class RelayedReadsTest {
         replies.forEach(stage::await);
         return replies;
     }
-
-    
 }
