@@ -131,30 +131,6 @@ public final class Program {
         return (T) result;
     }
 
-    /** The steps that the innermost run has left. */
-    public long stepsLeft() {
-        return Meter.current().steps();
-    }
-
-    public long bytesLeft() {
-        return Meter.current().bytes();
-    }
-
-    /** What the innermost run has spent since it had this much left, or null if no service code has run. */
-    public @Nullable Cost costSince(long stepsLeft, long bytesLeft) {
-        return stepsLeft == stepsLeft() ? null : new Cost(stepsLeft - stepsLeft(), bytesLeft - bytesLeft());
-    }
-
-    /**
-     * Charges the innermost run for work that a cache spared it, so that its limits don't depend on the cache. Like
-     * {@link #halt}, this may throw an error that must be left to pass.
-     */
-    public void charge(@Nullable Cost cost) {
-        if (cost != null) {
-            Meter.charge(cost.steps(), cost.bytes());
-        }
-    }
-
     Codecs codecs() {
         return codecs;
     }

@@ -212,7 +212,7 @@ public record Recorded(long height, long stamp, byte[] updates, byte @Nullable [
                 return Arguments.convert(found, limits, Code.SERVICE_ERROR, () -> {
                     Codec codec =
                             part.apply(Objects.requireNonNull(found.service().method(target.method())));
-                    return Json.valueWithin(mostBytes(), out -> codec.writeJson(codec.fromBytes(bytes), out));
+                    return codec.toJsonWithin(codec.fromBytes(bytes), mostBytes());
                 });
             } catch (Refusal e) {
                 return Json.value(JsonGenerator::writeNull);

@@ -234,7 +234,7 @@ final class UpdateRun extends Run implements Update {
         if (!task.forClient() || refusal != null) {
             return bytes;
         }
-        byte[] json = Json.valueWithin(mostJsonBytes, out -> method.result().writeJson(value, out));
+        byte[] json = method.result().toJsonWithin(value, mostJsonBytes);
         if (json == null) {
             refusal = Json.tooLong(path(), mostJsonBytes);
             return bytes;

@@ -2,14 +2,18 @@ package dev.stillframe.core.call;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.wire.Pieces;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Writes JSON into a byte array. */
 public final class Json {
     private static final JsonFactory FACTORY = new JsonFactory();
+    private static final byte[] BEFORE_RESULT = "{\"result\":".getBytes(StandardCharsets.UTF_8);
 
     /** Writes one value, or some fields of the object under way. */
     @FunctionalInterface
@@ -20,27 +24,30 @@ public final class Json {
     private Json() {}
 
     public static byte[] value(Writer value) {
-        return write(new Pieces(), value);
-    }
-
-    /**
-     * Null if the text is too long. A value's size says little about that: its bytes leave out the names of a record's
-     * fields, and whole fields that are null, zero or false.
-     */
-    public static byte @Nullable [] valueWithin(long mostBytes, Writer value) {
-        try {
-            return write(new Pieces(mostBytes), value);
-        } catch (Pieces.TooLong _) {
-            return null;
+        var bytes = new Pieces();
+        try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
+            value.write(out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+        return bytes.join();
     }
 
     public static byte[] object(Writer fields) {
         return value(braced(fields));
     }
 
-    public static byte @Nullable [] objectWithin(long mostBytes, Writer fields) {
-        return valueWithin(mostBytes, braced(fields));
+    /** An object with a {@code result} and then other fields, or null if its text is too long. */
+    public static byte @Nullable [] resultWithin(long mostBytes, Codec codec, @Nullable Object result, Writer fields) {
+        byte[] others = object(fields);
+        return JsonOutput.within(mostBytes, out -> {
+            out.write(BEFORE_RESULT);
+            codec.writeJson(result, out);
+            if (others[1] != '}') {
+                out.write(',');
+            }
+            out.write(others, 1, others.length - 1);
+        });
     }
 
     /** Refuses a call whose result's text is too long. */
@@ -57,14 +64,5 @@ public final class Json {
             fields.write(out);
             out.writeEndObject();
         };
-    }
-
-    private static byte[] write(Pieces bytes, Writer value) {
-        try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
-            value.write(out);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return bytes.join();
     }
 }

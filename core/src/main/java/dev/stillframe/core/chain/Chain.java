@@ -172,11 +172,7 @@ public final class Chain {
     public byte[] toJson(Json.Writer fields) throws Refusal {
         Call first = first();
         long mostBytes = chains.footprint.answerBytes();
-        byte[] json = first.convertResult(codec -> Json.objectWithin(mostBytes, out -> {
-            out.writeFieldName("result");
-            codec.writeJson(first.value, out);
-            fields.write(out);
-        }));
+        byte[] json = first.convertResult(codec -> Json.resultWithin(mostBytes, codec, first.value, fields));
         if (json == null) {
             throw new Refusal(Json.tooLong(path(), mostBytes));
         }

@@ -20,7 +20,13 @@ final class AccessGenerator {
                 Arrays.stream(components)
                         .<Class<?>>map(RecordComponent::getType)
                         .toList(),
-                make);
+                make,
+                (index, erased) -> {
+                    make.loadArg(0);
+                    make.push(index);
+                    make.arrayLoad(Type.getType(Object.class));
+                    make.unbox(erased);
+                });
         make.returnValue();
         make.endMethod();
         return generated.instantiate();

@@ -75,8 +75,8 @@ final class BigNumberCodec extends ScalarCodec {
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) throws IOException {
-        out.writeNumber(value.toString());
+    void printBody(Object value, JsonOutput out) {
+        out.bare(value.toString());
     }
 
     @Override

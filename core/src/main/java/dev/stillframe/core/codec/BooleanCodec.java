@@ -25,8 +25,8 @@ final class BooleanCodec extends ScalarCodec {
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) throws IOException {
-        out.writeBoolean((Boolean) value);
+    void printBody(Object value, JsonOutput out) {
+        out.bool((Boolean) value);
     }
 
     @Override

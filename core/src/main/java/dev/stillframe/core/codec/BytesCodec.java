@@ -31,8 +31,10 @@ final class BytesCodec extends Codec {
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) throws IOException {
-        out.writeBinary((byte[]) value);
+    void printBody(Object value, JsonOutput out) {
+        out.write('"');
+        out.write(Base64.getEncoder().encode((byte[]) value));
+        out.write('"');
     }
 
     @Override

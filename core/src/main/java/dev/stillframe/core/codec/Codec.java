@@ -7,9 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.MalformedException;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.invoke.MethodType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +38,9 @@ public abstract class Codec extends Part {
      * #NOT_PLAIN}. That bounds both how deep a value nests and how long weighing it takes.
      */
     int span = NOT_PLAIN;
+
+    /** The most that a value weighs, if the type is plain and of bounded size, or else {@link #SATURATED}. */
+    long maxWeight = SATURATED;
 
     private final boolean primitive;
     private boolean shareable = true;
@@ -80,19 +81,18 @@ public abstract class Codec extends Part {
         return fromBytes(bytes, 0, bytes.length);
     }
 
-    public final void writeJson(@Nullable Object value, JsonGenerator out) throws IOException {
+    public final void writeJson(@Nullable Object value, JsonOutput out) {
         check(value);
         print(value, out);
     }
 
     public final byte[] toJson(@Nullable Object value) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        try (JsonGenerator out = JsonInput.FACTORY.createGenerator(bytes)) {
-            writeJson(value, out);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return bytes.toByteArray();
+        return requireNonNull(toJsonWithin(value, Long.MAX_VALUE));
+    }
+
+    /** Null if the text is longer. A value's size says little about that, since its bytes leave out names and defaults. */
+    public final byte @Nullable [] toJsonWithin(@Nullable Object value, long mostBytes) {
+        return JsonOutput.within(mostBytes, out -> writeJson(value, out));
     }
 
     /** Throws {@link BadValueException} for any fault of the text, and for a constructor's runtime exception. */
@@ -113,7 +113,11 @@ public abstract class Codec extends Part {
 
     /** Whether a value is plainly valid, immutable and within a size, so that {@link #admit} would do nothing. */
     public final boolean passesAsItIs(@Nullable Object value, long maxBytes) {
-        return span < NOT_PLAIN && type.isInstance(value) && quickWeight(value) <= Math.min(maxBytes, Walk.MAX_WEIGHT);
+        if (span >= NOT_PLAIN || value == null || (value.getClass() != type && !type.isInstance(value))) {
+            return false;
+        }
+        long most = Math.min(maxBytes, Walk.MAX_WEIGHT);
+        return maxWeight <= most || quickWeight(value) <= most;
     }
 
     /** {@link #isolate}, in the same pass as a check of the size. A value that encodes to more is "too large". */
@@ -230,9 +234,9 @@ public abstract class Codec extends Part {
     }
 
     @Override
-    final void print(@Nullable Object value, JsonGenerator out) throws IOException {
+    final void print(@Nullable Object value, JsonOutput out) {
         if (value == null) {
-            out.writeNull();
+            out.nothing();
         } else {
             printBody(value, out);
         }
@@ -250,7 +254,7 @@ public abstract class Codec extends Part {
 
     abstract Object decodeBody(Decoder in, int length, int depth);
 
-    abstract void printBody(Object value, JsonGenerator out) throws IOException;
+    abstract void printBody(Object value, JsonOutput out);
 
     abstract Object parseBody(JsonInput in, int depth) throws IOException;
 
@@ -276,14 +280,9 @@ public abstract class Codec extends Part {
         return NOT_PLAIN;
     }
 
-    /** The most that a value weighs, if the type is plain and of bounded size, or else {@link #SATURATED}. */
-    long maxWeight() {
-        return SATURATED;
-    }
-
     @Override
     long quickWeight(@Nullable Object value) {
-        return maxWeight();
+        return maxWeight;
     }
 
     /** What a record's generated code should call for a field of this type. */

@@ -1,7 +1,5 @@
 package dev.stillframe.core.codec;
 
-import com.fasterxml.jackson.core.io.SerializedString;
-import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 record Component(
         int index,
         String name,
-        SerializedString jsonName,
+
         int tag,
         Codec codec,
         @Nullable Object absent) {
@@ -26,11 +24,7 @@ record Component(
     static Component of(int index, String name, Codec codec) {
         long hash = KeyCodec.fnv1a((name + ":" + codec.kind).getBytes(StandardCharsets.UTF_8));
         int tag = (int) (hash ^ hash >>> 24 ^ hash >>> 48) & 0xFF_FFFF;
-        return new Component(index, name, new SerializedString(name), tag, codec, codec.absent());
-    }
-
-    static int readTag(Decoder in) {
-        return (int) IntegerCodec.readSigned(in, TAG_BYTES) & 0xFF_FFFF;
+        return new Component(index, name, tag, codec, codec.absent());
     }
 
     /** Writes the tag and the value, or nothing if a reader would take this very value for a missing one. */

@@ -46,7 +46,7 @@ final class EnumCodec extends ScalarCodec implements Textual {
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) throws IOException {
+    void printBody(Object value, JsonOutput out) {
         names.print(((Enum<?>) value).ordinal(), out);
     }
 

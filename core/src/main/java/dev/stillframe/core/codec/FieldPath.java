@@ -85,11 +85,6 @@ public final class FieldPath {
     /** Moves from the start of a record to that of one of its fields, and returns false if it has none such. */
     private static boolean enter(Decoder in, int tag) {
         int length = Codec.decodeLength(in);
-        for (int end = in.position() + length; in.position() < end; in.skip(Math.max(0, Codec.decodeLength(in)))) {
-            if (Component.readTag(in) == tag) {
-                return true;
-            }
-        }
-        return false;
+        return Fields.seek(in, in.position() + length, -1, tag);
     }
 }

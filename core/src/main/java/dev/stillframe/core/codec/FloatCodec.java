@@ -36,11 +36,11 @@ final class FloatCodec extends ScalarCodec {
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) throws IOException {
+    void printBody(Object value, JsonOutput out) {
         if (Double.isFinite(((Number) value).doubleValue())) {
-            out.writeNumber(value.toString());
+            out.bare(value.toString());
         } else {
-            out.writeString(value.toString());
+            out.string(value.toString());
         }
     }
 

@@ -6,6 +6,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.ConstantDynamic;
@@ -57,23 +58,24 @@ final class HiddenClass<T> {
 
     /** Pushes a field of the record that is the method's first argument, and returns its type, with classes erased. */
     Type pushField(RecordComponent component, GeneratorAdapter code) {
+        return pushField(component, code, () -> code.loadArg(0));
+    }
+
+    Type pushField(RecordComponent component, GeneratorAdapter code, Runnable pushRecord) {
         try {
             MethodHandle getter = inside().findGetter(record, component.getName(), component.getType());
-            return Type.getType(invoke(getter, code, _ -> code.loadArg(0)).returnType());
+            return Type.getType(invoke(getter, code, _ -> pushRecord.run()).returnType());
         } catch (ReflectiveOperationException e) {
             throw lacking(e);
         }
     }
 
-    /** Calls the canonical constructor with the elements of the array that is the method's first argument. */
-    void pushNew(List<Class<?>> components, GeneratorAdapter code) {
+    /** Calls the canonical constructor with what is pushed for each index and erased type. */
+    void pushNew(List<Class<?>> components, GeneratorAdapter code, BiConsumer<Integer, Type> pushComponent) {
         try {
             invoke(inside().findConstructor(record, MethodType.methodType(void.class, components)), code, erased -> {
                 for (int i = 0; i < erased.parameterCount(); i++) {
-                    code.loadArg(0);
-                    code.push(i);
-                    code.arrayLoad(Type.getType(Object.class));
-                    code.unbox(Type.getType(erased.parameterType(i)));
+                    pushComponent.accept(i, Type.getType(erased.parameterType(i)));
                 }
             });
         } catch (ReflectiveOperationException e) {

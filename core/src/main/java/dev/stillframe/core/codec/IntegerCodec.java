@@ -7,10 +7,11 @@ import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.MalformedException;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Bytes, shorts, ints and longs, in as few bytes of two's complement as they need: none for zero. */
 final class IntegerCodec extends ScalarCodec implements Textual {
-    private final int width;
+    final int width;
     private final long max;
 
     IntegerCodec(Class<?> declared, int width) {
@@ -33,8 +34,10 @@ final class IntegerCodec extends ScalarCodec implements Textual {
         if (length > Long.BYTES) {
             throw new MalformedException("a number is longer than eight bytes");
         }
-        byte[] bytes = in.buffer();
-        int start = in.skip(length);
+        return signedAt(in.buffer(), in.skip(length), length);
+    }
+
+    static long signedAt(byte[] bytes, int start, int length) {
         long number = length == 0 ? 0 : bytes[start];
         for (int i = 1; i < length; i++) {
             number = number << 8 | (bytes[start + i] & 0xFF);
@@ -54,6 +57,12 @@ final class IntegerCodec extends ScalarCodec implements Textual {
         };
     }
 
+    /** {@link #decode}, without its calls, for the many lists of numbers. */
+    @Nullable
+    Object decodeItem(Decoder in) {
+        return in.remaining() > 0 && in.buffer()[in.position()] != 0 ? box(Fields.readNumber(in, this)) : decode(in, 0);
+    }
+
     private boolean fits(long number) {
         return number <= max && number >= ~max;
     }
@@ -70,8 +79,8 @@ final class IntegerCodec extends ScalarCodec implements Textual {
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) throws IOException {
-        out.writeNumber(((Number) value).longValue());
+    void printBody(Object value, JsonOutput out) {
+        out.number(((Number) value).longValue());
     }
 
     @Override

@@ -59,7 +59,7 @@ final class ListCodec extends Codec {
         return Walk.LENGTH_BYTES
                 + (known != null
                         ? known.weight()
-                        : Math.min(SATURATED, Walk.LENGTH_BYTES + frozen.size() * item.maxWeight()));
+                        : Math.min(SATURATED, Walk.LENGTH_BYTES + frozen.size() * item.maxWeight));
     }
 
     /** Replaces each item by its copy, if the walk makes one. */
@@ -101,19 +101,28 @@ final class ListCodec extends Codec {
         }
         @Nullable Object[] items = new Object[in.below(length)];
         for (int i = 0; i < items.length; i++) {
-            items[i] = item.decode(in, Walk.inside(depth));
+            int inside = Walk.inside(depth);
+            items[i] = item instanceof IntegerCodec numbers ? numbers.decodeItem(in) : item.decode(in, inside);
         }
         return new FrozenList(this, items);
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) throws IOException {
-        out.writeStartArray();
+    void printBody(Object value, JsonOutput out) {
         Part part = item.asPart();
-        for (Object each : (List<?>) value) {
-            part.print(each, out);
+        @Nullable Object[] items = value instanceof FrozenList frozen ? frozen.items() : ((List<?>) value).toArray();
+        out.write('[');
+        for (int i = 0; i < items.length; i++) {
+            if (i > 0) {
+                out.write(',');
+            }
+            if (items[i] instanceof Integer number) {
+                out.number(number);
+            } else {
+                part.print(items[i], out);
+            }
         }
-        out.writeEndArray();
+        out.write(']');
     }
 
     @Override

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class MapCodec extends Codec {
     private static final String KEY = "key";
     private static final String VALUE = "value";
+    private static final byte[] BEFORE_KEY = Names.quoted("{", KEY, ":");
+    private static final byte[] BEFORE_VALUE = Names.quoted(",", VALUE, ":");
 
     private final SetCodec keys;
     private final ListCodec values;
@@ -77,29 +79,32 @@ final class MapCodec extends Codec {
     }
 
     @Override
-    void printBody(Object given, JsonGenerator out) throws IOException {
+    void printBody(Object given, JsonOutput out) {
         Map<?, ?> map = (Map<?, ?>) given;
         List<?> keyList = keys.arrange(map.keySet(), map.keySet());
         List<?> items = keys.arrange(map.keySet(), map.values());
-        if (key instanceof Textual names) {
-            out.writeStartObject();
-            for (int i = 0; i < keyList.size(); i++) {
-                out.writeFieldName(names.toText(keyList.get(i)));
-                value.print(items.get(i), out);
-            }
-            out.writeEndObject();
-            return;
-        }
-        out.writeStartArray();
+        out.write(key instanceof Textual ? '{' : '[');
         for (int i = 0; i < keyList.size(); i++) {
-            out.writeStartObject();
-            out.writeFieldName(KEY);
-            key.print(keyList.get(i), out);
-            out.writeFieldName(VALUE);
-            value.print(items.get(i), out);
-            out.writeEndObject();
+            if (i > 0) {
+                out.write(',');
+            }
+            printEntry(keyList.get(i), items.get(i), out);
         }
-        out.writeEndArray();
+        out.write(key instanceof Textual ? '}' : ']');
+    }
+
+    private void printEntry(Object given, @Nullable Object item, JsonOutput out) {
+        if (key instanceof Textual names) {
+            out.string(names.toText(given));
+            out.write(':');
+            value.print(item, out);
+        } else {
+            out.write(BEFORE_KEY);
+            key.print(given, out);
+            out.write(BEFORE_VALUE);
+            value.print(item, out);
+            out.write('}');
+        }
     }
 
     @Override

@@ -1,11 +1,10 @@
 package dev.stillframe.core.codec;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.MalformedException;
-import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,17 +13,23 @@ import java.util.Map;
 final class Names {
     private final String owner;
     private final List<String> names;
-    private final SerializedString[] json;
+    private final byte[][] json;
     private final Map<String, Integer> indexes = new HashMap<>();
 
     Names(Class<?> owner, List<String> names) {
         this.owner = owner.getSimpleName();
         this.names = names;
-        this.json = new SerializedString[names.size()];
+        this.json = new byte[names.size()][];
         for (int i = 0; i < json.length; i++) {
-            json[i] = new SerializedString(names.get(i));
+            json[i] = quoted("", names.get(i), "");
             indexes.put(names.get(i), i);
         }
+    }
+
+    /** A name as a JSON string, with some punctuation around it. */
+    static byte[] quoted(String before, String name, String after) {
+        return (before + '"' + String.valueOf(JsonStringEncoder.getInstance().quoteAsString(name)) + '"' + after)
+                .getBytes(StandardCharsets.UTF_8);
     }
 
     List<String> all() {
@@ -36,7 +41,7 @@ final class Names {
     }
 
     int weight(int index) {
-        return Cesu8.MAX_BYTES_PER_CHAR * json[index].charLength();
+        return Cesu8.MAX_BYTES_PER_CHAR * names.get(index).length();
     }
 
     void encode(int index, Encoder out) {
@@ -52,8 +57,8 @@ final class Names {
         return index;
     }
 
-    void print(int index, JsonGenerator out) throws IOException {
-        out.writeString(json[index]);
+    void print(int index, JsonOutput out) {
+        out.write(json[index]);
     }
 
     int parse(String name) {

@@ -34,7 +34,7 @@ final class OptionalCodec extends Codec {
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) throws IOException {
+    void printBody(Object value, JsonOutput out) {
         content.print(((Optional<?>) value).orElse(null), out);
     }
 

@@ -1,7 +1,5 @@
 package dev.stillframe.core.codec;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** The two passes that every result of a read goes through, as a {@link RecordShape} makes them over a field. */
@@ -12,5 +10,5 @@ abstract class Part {
      */
     abstract long quickWeight(@Nullable Object value);
 
-    abstract void print(@Nullable Object value, JsonGenerator out) throws IOException;
+    abstract void print(@Nullable Object value, JsonOutput out);
 }

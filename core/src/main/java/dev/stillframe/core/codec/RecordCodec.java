@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
-import dev.stillframe.core.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,7 +31,7 @@ final class RecordCodec extends Codec {
     private final Map<String, Component> byName = new HashMap<>();
     private int fixedWeight;
     private int plainDepth = NOT_PLAIN;
-    private long maxWeight = SATURATED;
+
     private @Nullable RecordShape shape;
 
     RecordCodec(Class<?> declared, String title) {
@@ -63,7 +62,7 @@ final class RecordCodec extends Codec {
         plainDepth = Math.min(deepest + 1, NOT_PLAIN);
         if (plainDepth < NOT_PLAIN) {
             long held = referenceFields.stream()
-                    .mapToLong(field -> field.codec().maxWeight())
+                    .mapToLong(field -> field.codec().maxWeight)
                     .sum();
             maxWeight = Math.min(SATURATED, Walk.LENGTH_BYTES + fixedWeight + held);
         }
@@ -75,7 +74,7 @@ final class RecordCodec extends Codec {
                                 + declared.stream()
                                         .mapToInt(field -> field.codec().span)
                                         .sum());
-        shape = ShapeGenerator.generate(type, declared, Walk.LENGTH_BYTES + fixedWeight);
+        shape = ShapeGenerator.generate(this, Walk.LENGTH_BYTES + fixedWeight);
     }
 
     boolean isDefined() {
@@ -101,6 +100,10 @@ final class RecordCodec extends Codec {
 
     RecordShape shape() {
         return Objects.requireNonNull(shape);
+    }
+
+    List<Component> byTag() {
+        return List.of(byTag);
     }
 
     List<Component> fields() {
@@ -136,26 +139,27 @@ final class RecordCodec extends Codec {
         return components;
     }
 
-    /** One record may be handed to many readers, so its constructor must not put something mutable into it. */
     private Object construct(@Nullable Object[] components, int inside) {
         Object value = access.make(components);
-        if (plainDepth < NOT_PLAIN) {
-            return value;
-        }
-        for (Component field : references) {
-            Object held = access.get(value, field.index());
-            if (held != components[field.index()]) {
-                Walk walk = Walk.measuring();
-                field.codec().visit(held, inside, walk);
-                if (walk.mutable != null) {
-                    throw new BadValueException(
-                                    "the constructor of " + title + " stores a " + walk.mutableName()
-                                            + ", which can be changed: keep the collection as given, or use an unmodifiable one")
-                            .inField(field.name());
+        if (plainDepth >= NOT_PLAIN) {
+            for (Component field : references) {
+                if (access.get(value, field.index()) != components[field.index()]) {
+                    checkReplaced(value, field.index(), inside);
                 }
             }
         }
         return value;
+    }
+
+    /** One record may be handed to many readers, so its constructor must not put something mutable into it. */
+    void checkReplaced(Object value, int index, int inside) {
+        Walk walk = Walk.measuring();
+        fields[index].codec().visit(access.get(value, index), inside, walk);
+        if (walk.mutable != null) {
+            throw new BadValueException("the constructor of " + title + " stores a " + walk.mutableName()
+                            + ", which can be changed: keep the collection as given, or use an unmodifiable one")
+                    .inField(fields[index].name());
+        }
     }
 
     @Override
@@ -167,47 +171,11 @@ final class RecordCodec extends Codec {
 
     @Override
     Object decodeBody(Decoder in, int length, int depth) {
-        int inside = Walk.inside(depth);
-        int end = in.position() + length;
-        @Nullable Object[] components = new Object[fields.length];
-        int tag = nextTag(in, end, -1);
-        for (Component field : byTag) {
-            while (tag < field.tag()) {
-                tag = skipField(in, end, tag);
-            }
-            if (tag == field.tag()) {
-                components[field.index()] = field.codec().decode(in, inside);
-                tag = nextTag(in, end, tag);
-            } else {
-                components[field.index()] = field.absent();
-            }
-        }
-        while (tag != Integer.MAX_VALUE) {
-            tag = skipField(in, end, tag);
-        }
-        return construct(components, inside);
-    }
-
-    /** Steps over the value of a field that only another version knows, and returns the next tag. */
-    private static int skipField(Decoder in, int end, int tag) {
-        in.skip(Math.max(0, decodeLength(in)));
-        return nextTag(in, end, tag);
-    }
-
-    /** Past the last field, this is a number above every tag. */
-    private static int nextTag(Decoder in, int end, int previous) {
-        if (in.position() >= end) {
-            return Integer.MAX_VALUE;
-        }
-        int tag = Component.readTag(in);
-        if (tag <= previous) {
-            throw new MalformedException("a record's fields are out of order");
-        }
-        return tag;
+        return shape().readFields(in, in.position() + length, Walk.inside(depth));
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) throws IOException {
+    void printBody(Object value, JsonOutput out) {
         shape().print(value, out);
     }
 
@@ -271,11 +239,6 @@ final class RecordCodec extends Codec {
     @Override
     int plainDepth() {
         return plainDepth;
-    }
-
-    @Override
-    long maxWeight() {
-        return maxWeight;
     }
 
     @Override

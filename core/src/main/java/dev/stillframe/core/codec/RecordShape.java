@@ -1,7 +1,6 @@
 package dev.stillframe.core.codec;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.IOException;
+import dev.stillframe.core.wire.Decoder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 abstract class RecordShape extends Part {
     abstract long weighFields(Object record);
 
-    abstract void printFields(Object record, JsonGenerator out) throws IOException;
+    /** Reads a body that ends at {@code end}. Its fields lie {@code inside} containers deep. */
+    abstract Object readFields(Decoder in, int end, int inside);
+
+    abstract void printFields(Object record, JsonOutput out);
 
     @Override
     final long quickWeight(@Nullable Object value) {
@@ -19,13 +21,13 @@ abstract class RecordShape extends Part {
     }
 
     @Override
-    final void print(@Nullable Object value, JsonGenerator out) throws IOException {
+    final void print(@Nullable Object value, JsonOutput out) {
         if (value == null) {
-            out.writeNull();
+            out.nothing();
         } else {
-            out.writeStartObject();
+            out.write('{');
             printFields(value, out);
-            out.writeEndObject();
+            out.write('}');
         }
     }
 }

@@ -8,6 +8,7 @@ abstract class ScalarCodec extends Codec {
         super(declared, kind);
         this.maxBodyBytes = maxBodyBytes;
         this.span = 0;
+        this.maxWeight = maxBodyBytes > 0 ? Walk.LENGTH_BYTES + maxBodyBytes : SATURATED;
     }
 
     ScalarCodec(Class<?> declared, int maxBodyBytes) {
@@ -23,10 +24,5 @@ abstract class ScalarCodec extends Codec {
     @Override
     int plainDepth() {
         return 0;
-    }
-
-    @Override
-    long maxWeight() {
-        return maxBodyBytes > 0 && plainDepth() < NOT_PLAIN ? Walk.LENGTH_BYTES + maxBodyBytes : SATURATED;
     }
 }

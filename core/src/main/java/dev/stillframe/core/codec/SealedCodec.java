@@ -12,6 +12,8 @@ import java.util.List;
 final class SealedCodec extends Codec {
     static final String DISCRIMINATOR = "type";
 
+    private static final byte[] OPENING = Names.quoted("{", DISCRIMINATOR, ":");
+
     private final Names names;
 
     /** Filled in after construction, because a variant may contain this interface. */
@@ -60,13 +62,16 @@ final class SealedCodec extends Codec {
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) throws IOException {
+    void printBody(Object value, JsonOutput out) {
         int index = indexOf(value);
-        out.writeStartObject();
-        out.writeFieldName(DISCRIMINATOR);
+        out.write(OPENING);
         names.print(index, out);
-        variants.get(index).shape().printFields(value, out);
-        out.writeEndObject();
+        RecordCodec variant = variants.get(index);
+        if (!variant.holdsNothing()) {
+            out.write(',');
+            variant.shape().printFields(value, out);
+        }
+        out.write('}');
     }
 
     @Override

@@ -82,7 +82,7 @@ final class SetCodec extends Codec {
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) throws IOException {
+    void printBody(Object value, JsonOutput out) {
         members.printBody(arrange((Set<?>) value, (Set<?>) value), out);
     }
 

@@ -1,7 +1,5 @@
 package dev.stillframe.core.codec;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.SerializableString;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import org.objectweb.asm.Type;
@@ -11,7 +9,7 @@ import org.objectweb.asm.commons.Method;
 /** Generates a record's {@link RecordShape}. */
 final class ShapeGenerator {
     private static final Type PART = Type.getType(Part.class);
-    private static final Type JSON = Type.getType(JsonGenerator.class);
+    private static final Type JSON = Type.getType(JsonOutput.class);
     private static final String VALUE_AND_JSON = "(Object, " + JSON.getClassName() + ")";
 
     private final HiddenClass<RecordShape> generated;
@@ -25,8 +23,9 @@ final class ShapeGenerator {
     }
 
     /** {@code fixedWeight} covers the record's length, its tags and its primitive fields. */
-    static RecordShape generate(Class<?> type, List<Component> fields, long fixedWeight) {
-        var generator = new ShapeGenerator(type, fields);
+    static RecordShape generate(RecordCodec record, long fixedWeight) {
+        var generator = new ShapeGenerator(record.type, record.fields());
+        ReaderGenerator.generate(generator.generated, record);
         generator.writeWeigh(fixedWeight);
         generator.writePrint();
         return generator.generated.instantiate();
@@ -39,8 +38,8 @@ final class ShapeGenerator {
             if (field.codec().isPrimitive()) {
                 continue;
             }
-            if (field.codec().maxWeight() < Codec.SATURATED) {
-                code.push(field.codec().maxWeight());
+            if (field.codec().maxWeight < Codec.SATURATED) {
+                code.push(field.codec().maxWeight);
             } else {
                 pushPartAndValue(field, code);
                 code.invokeVirtual(PART, Method.getMethod("long quickWeight(Object)"));
@@ -54,15 +53,15 @@ final class ShapeGenerator {
     private void writePrint() {
         GeneratorAdapter code = generated.method("void printFields" + VALUE_AND_JSON);
         for (Component field : fields) {
-            code.loadArg(1);
-            generated.pushConstant(field.jsonName(), SerializableString.class, code);
-            code.invokeVirtual(
-                    JSON, Method.getMethod("void writeFieldName(" + SerializableString.class.getName() + ")"));
+            writeLiteral(Names.quoted(field.index() == 0 ? "" : ",", field.name(), ":"), code);
             Class<?> declared = components[field.index()].getType();
-            if (declared == int.class || declared == long.class) {
+            if (declared == int.class || declared == long.class || declared == boolean.class) {
                 code.loadArg(1);
                 generated.pushField(components[field.index()], code);
-                code.invokeVirtual(JSON, Method.getMethod("void writeNumber(" + declared.getName() + ")"));
+                code.invokeVirtual(
+                        JSON,
+                        Method.getMethod((declared == boolean.class ? "void bool(" : "void number(")
+                                + declared.getName() + ")"));
             } else {
                 pushPartAndValue(field, code);
                 code.loadArg(1);
@@ -76,5 +75,15 @@ final class ShapeGenerator {
     private void pushPartAndValue(Component field, GeneratorAdapter code) {
         generated.pushConstant(field.codec().asPart(), Part.class, code);
         code.valueOf(generated.pushField(components[field.index()], code));
+    }
+
+    private static void writeLiteral(byte[] json, GeneratorAdapter code) {
+        for (int start = 0; start < json.length; start += JsonOutput.LITERAL_BYTES) {
+            code.loadArg(1);
+            code.push(JsonOutput.wordOf(json, start));
+            code.push(JsonOutput.wordOf(json, start + Long.BYTES));
+            code.push(Math.min(JsonOutput.LITERAL_BYTES, json.length - start));
+            code.invokeVirtual(JSON, Method.getMethod("void literal(long, long, int)"));
+        }
     }
 }

@@ -41,8 +41,8 @@ final class StringCodec extends ScalarCodec implements Textual {
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) throws IOException {
-        out.writeString((String) value);
+    void printBody(Object value, JsonOutput out) {
+        out.string((String) value);
     }
 
     @Override

@@ -41,8 +41,8 @@ final class TupleCodec extends ScalarCodec implements Textual {
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) throws IOException {
-        out.writeString(toText(value));
+    void printBody(Object value, JsonOutput out) {
+        out.string(toText(value));
     }
 
     @Override

@@ -38,7 +38,7 @@ final class VoidCodec extends ScalarCodec {
     }
 
     @Override
-    void printBody(Object value, JsonGenerator out) {
+    void printBody(Object value, JsonOutput out) {
         throw BadValueException.notA(type, value);
     }
 

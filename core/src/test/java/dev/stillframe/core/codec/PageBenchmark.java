@@ -1,137 +1,163 @@
 package dev.stillframe.core.codec;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stillframe.core.wire.Encoder;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Random;
 
 /**
- * The codec work of one Quillmarket page: 72 rows decoded, about 170 values isolated and weighed, and the JSON. It is a
- * plain program, not JMH, because what the first pages cost a cold JVM matters as much as the last.
+ * The codec work of one page with Quillmarket's types: an argument parsed, 108 keys written and rows decoded, 171 values
+ * admitted, and the JSON. It is a plain program, not JMH, because what the first pages cost a cold JVM matters too.
  */
 final class PageBenchmark {
-    enum Tier {
-        BASIC,
-        PLUS,
-        PRIME
-    }
+    record Visit(Integer user, Integer session, int product) {}
 
-    record Serial(long value) {}
+    record Visitor(int session, int tier, int region) {}
 
-    record Session(long user, Tier tier, int region) {}
+    record Account(String handle, boolean verified) {}
 
-    record Product(long id, String title, String description, String term, long seller, List<Long> related) {}
+    record Item(String title, String description, int seller, int term, List<Integer> related) {}
 
-    record Stock(int available, int reserved) {}
+    record Stock(long available, long reserved) {}
 
-    record Rating(long stars, int reviews) {}
+    record Rating(int reviews, int stars) {}
 
-    record Price(long cents, long version) {}
+    record Seller(String name, int since) {}
 
-    record Rate(int basisPoints) {}
+    record Offer(int seller, int tier) {}
 
-    record Account(String name, boolean verified) {}
+    record Session(int user, int number) {}
 
-    record Profile(String name, String city, int since) {}
+    record Look(int product, Session session) {}
 
-    record Ask(String session, Serial product) {}
+    record Standing(Rating rating, Account account) {}
 
-    record Offer(Serial seller, Tier tier) {}
+    record Profile(String name, int since, Standing standing) {}
 
-    record Seller(Profile profile, Rating rating, Account account) {}
+    record Discount(int percent, Profile seller) {}
 
-    record Quote(Price price, Rate tax, int discount, long total, Seller seller) {}
+    record Quote(int base, long total, int tax, Discount discount) {}
 
-    record Listing(Product product, Session session, Stock stock, Rating rating, Quote quote) {}
+    record Listing(int product, Item item, Visitor visitor, Stock stock, Rating rating, Quote quote) {}
 
-    record Page(Session session, List<Listing> listings) {}
+    record Page(Visitor visitor, List<Listing> listings) {}
 
     private static final int LISTINGS = 9;
-    private static final Object[] ROWS = {
-        new Session(81_234, Tier.PLUS, 5),
-        new Product(
-                912_345,
-                "Walnut writing slope",
-                "Hand finished. ".repeat(9),
-                "slope",
-                4_321,
-                List.of(1_001L, 20_002L, 300_003L, 4_004L, 50_005L, 600_006L)),
-        new Stock(412, 3),
-        new Rating(1_234, 300),
-        new Price(12_999, 7),
-        new Rate(825),
-        new Account("Slopes and Sons", true),
-        new Profile("Slopes and Sons", "Ghent", 1998)
-    };
+    private static final int KINDS_OF_PAGE = 512;
+    private static final long VALUE_BYTES = 1 << 20;
+    private static final byte[] ARGUMENT = "{\"user\":812345,\"session\":7,\"product\":912345}".getBytes(UTF_8);
+    private static final List<String> PHASES = List.of("parse", "keys", "decode", "admit", "json");
 
-    private final Map<Class<?>, Codec> codecs = new HashMap<>();
-    private final Codec[] rowCodecs = new Codec[ROWS.length];
-    private final byte[][] rowBytes = new byte[ROWS.length][];
-    private final ByteArrayOutputStream json = new ByteArrayOutputStream();
-    private final long[] phaseNanos = new long[3];
-    private long weight;
-
-    private PageBenchmark() throws UnsupportedTypeException {
-        Codecs all = new Codecs();
-        for (Class<?> type : PageBenchmark.class.getDeclaredClasses()) {
-            codecs.put(type, all.of(type));
-        }
-        for (int i = 0; i < ROWS.length; i++) {
-            rowCodecs[i] = codecs.get(ROWS[i].getClass());
-            rowBytes[i] = rowCodecs[i].toBytes(ROWS[i]);
-        }
-    }
-
-    private void page() throws IOException {
-        long start = System.nanoTime();
-        Object[][] rows = new Object[LISTINGS][ROWS.length];
-        for (Object[] row : rows) {
-            for (int i = 0; i < row.length; i++) {
-                row[i] = rowCodecs[i].fromBytes(rowBytes[i]);
+    private final Codecs all = new Codecs();
+    private final ClassValue<Codec> codecs = new ClassValue<>() {
+        @Override
+        protected Codec computeValue(Class<?> type) {
+            try {
+                return all.of(type);
+            } catch (UnsupportedTypeException e) {
+                throw new IllegalStateException(e);
             }
         }
-        long decoded = System.nanoTime();
-        List<Listing> listings = new ArrayList<>();
-        for (Object[] row : rows) {
-            listings.add(listing(row));
-        }
-        Page page = pass(new Page((Session) rows[0][0], listings));
-        long isolated = System.nanoTime();
-        json.reset();
-        try (JsonGenerator out = JsonInput.FACTORY.createGenerator(json)) {
-            codecs.get(Page.class).writeJson(page, out);
-        }
-        phaseNanos[0] += decoded - start;
-        phaseNanos[1] += isolated - decoded;
-        phaseNanos[2] += System.nanoTime() - isolated;
+    };
+    private final KeyCodec numberKey = all.keyOf(Integer.class);
+    private final KeyCodec offerKey = all.keyOf(Offer.class);
+    private final Encoder key = new Encoder();
+    private final Codec[] rowCodecs;
+    private final byte[][][] rowBytes = new byte[KINDS_OF_PAGE][][];
+    private final long[] phaseNanos = new long[PHASES.size()];
+    private long sink;
+    private int jsonBytes;
+    private int next;
+
+    private PageBenchmark() throws UnsupportedTypeException {
+        var random = new Random(1);
+        rowCodecs = rows(random).stream().map(row -> codecs.get(row.getClass())).toArray(Codec[]::new);
+        Arrays.setAll(
+                rowBytes,
+                _ -> rows(random).stream()
+                        .map(row -> codecs.get(row.getClass()).toBytes(row))
+                        .toArray(byte[][]::new));
     }
 
-    private Listing listing(Object[] row) {
-        Product product = (Product) row[1];
-        Serial id = pass(new Ask("5f2c9a7e01d34b68", new Serial(product.id()))).product();
-        for (int i = 0; i < 8; i++) {
-            pass(id);
+    private static List<Object> rows(Random random) {
+        List<Integer> related = random.ints(8, 0, 1_000_000).boxed().toList();
+        String description = "Hand finished. ".repeat(random.nextInt(8, 16));
+        return List.of(
+                new Item("Walnut writing slope", description, random.nextInt(50_000), random.nextInt(999), related),
+                new Visitor(random.nextInt(9), random.nextInt(3), random.nextInt(8)),
+                new Stock(random.nextInt(1_000_000), random.nextInt(9)),
+                new Rating(random.nextInt(500), random.nextInt(2_000)),
+                new Seller("Slopes and Sons", 1998),
+                new Account("user" + random.nextInt(1_000_000), random.nextBoolean()),
+                new Rating(random.nextInt(500), random.nextInt(2_000)),
+                new Visitor(1, 2, 3),
+                new Account("slopes", true),
+                random.nextInt(20_000),
+                random.nextInt(2_000),
+                random.nextInt(30));
+    }
+
+    private void page() {
+        long at = System.nanoTime();
+        Visit visit = (Visit) codecs.get(Visit.class).fromJson(ARGUMENT);
+        at = lap(0, at);
+        for (int i = 0; i < LISTINGS * rowCodecs.length; i++) {
+            KeyCodec codec = i % rowCodecs.length == 0 ? offerKey : numberKey;
+            Object value = codec == offerKey ? new Offer(visit.product() + i, 2) : visit.product() + i;
+            codec.write(value, key.truncate(0).i64(-1));
+            sink += numberKey.shardHash(visit.product() + i) + key.size();
         }
-        pass(new Offer(id, Tier.PLUS));
-        Seller seller = pass(new Seller((Profile) pass(row[7]), (Rating) pass(row[3]), (Account) pass(row[6])));
-        Quote quote = pass(new Quote((Price) row[4], (Rate) pass(row[5]), 500, 13_368, seller));
-        return pass(new Listing(product, (Session) pass(row[0]), (Stock) pass(row[2]), (Rating) row[3], quote));
+        at = lap(1, at);
+        Object[][] rows = new Object[LISTINGS][rowCodecs.length];
+        for (Object[] row : rows) {
+            byte[][] stored = rowBytes[next++ % KINDS_OF_PAGE];
+            for (int i = 0; i < row.length; i++) {
+                row[i] = rowCodecs[i].fromBytes(stored[i]);
+            }
+        }
+        at = lap(2, at);
+        List<Listing> listings = new ArrayList<>();
+        for (Object[] row : rows) {
+            listings.add(listing(visit.product(), row));
+        }
+        Page page = pass(new Page((Visitor) rows[0][1], listings));
+        at = lap(3, at);
+        jsonBytes = codecs.get(Page.class).toJson(page).length;
+        lap(4, at);
+    }
+
+    private long lap(int phase, long since) {
+        long now = System.nanoTime();
+        phaseNanos[phase] += now - since;
+        return now;
+    }
+
+    private Listing listing(int product, Object[] row) {
+        pass(new Look(product, pass(new Session(812_345, 7))));
+        pass(new Offer(product, 2));
+        for (int i = 0; i < 5; i++) {
+            pass(product + i);
+        }
+        Seller seller = (Seller) row[4];
+        Standing standing = pass(new Standing((Rating) row[6], (Account) pass(row[5])));
+        Profile profile = pass(new Profile(seller.name(), seller.since(), standing));
+        Discount discount = pass(new Discount((int) row[11], profile));
+        Quote quote = pass(new Quote((int) row[9], 13_368, (int) pass(row[10]), discount));
+        pass(row[8]);
+        return pass(new Listing(
+                product, (Item) row[0], (Visitor) pass(row[1]), (Stock) pass(row[2]), (Rating) pass(row[3]), quote));
     }
 
     @SuppressWarnings("unchecked")
     private <T> T pass(T value) {
-        Codec codec = codecs.get(value.getClass());
-        Object isolated = codec.isolate(value);
-        weight += codec.weigh(isolated);
-        return (T) isolated;
+        return (T) codecs.get(value.getClass()).admit(value, VALUE_BYTES);
     }
 
-    private void run(int pages) throws IOException {
+    private void run(int pages) {
         Arrays.fill(phaseNanos, 0);
         for (int i = 0; i < pages; i++) {
             page();
@@ -152,11 +178,10 @@ final class PageBenchmark {
         long jitMs = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
         int pages = 100_000;
         benchmark.run(pages);
-        double[] us = Arrays.stream(benchmark.phaseNanos)
-                .mapToDouble(ns -> ns / 1e3 / pages)
-                .toArray();
-        System.out.printf(
-                "load_cpu_ms %d first_40k_cpu_ms %d jit_ms %d decode_us %.1f isolate_us %.1f json_us %.1f json_bytes %d weight %d%n",
-                loaded - atStart, warm - loaded, jitMs, us[0], us[1], us[2], benchmark.json.size(), benchmark.weight);
+        System.out.printf("load_cpu_ms %d first_40k_cpu_ms %d jit_ms %d", loaded - atStart, warm - loaded, jitMs);
+        for (int i = 0; i < PHASES.size(); i++) {
+            System.out.printf(" %s_us %.2f", PHASES.get(i), benchmark.phaseNanos[i] / 1e3 / pages);
+        }
+        System.out.printf(" json_bytes %d sink %d%n", benchmark.jsonBytes, benchmark.sink);
     }
 }

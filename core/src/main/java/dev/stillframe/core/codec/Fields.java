@@ -1,0 +1,67 @@
+package dev.stillframe.core.codec;
+
+import dev.stillframe.core.wire.Decoder;
+import dev.stillframe.core.wire.MalformedException;
+
+/** The steps of reading a record's body, which {@link ReaderGenerator} strings together in the order of the tags. */
+final class Fields {
+    /** A number above every tag. */
+    static final int PAST_THE_LAST = 1 << (8 * Component.TAG_BYTES);
+
+    private Fields() {}
+
+    /**
+     * Moves to the value of a field, or stays before the first field with a higher tag and returns false. It steps over
+     * fields that only another version knows.
+     *
+     * @param previous the tag that was sought last, or -1
+     */
+    static boolean seek(Decoder in, int end, int previous, int tag) {
+        int next = peek(in, end);
+        if (next < tag) {
+            next = skipTo(in, end, previous, tag);
+        }
+        if (next != tag || tag == PAST_THE_LAST) {
+            return false;
+        }
+        in.skip(Component.TAG_BYTES);
+        return true;
+    }
+
+    /** A whole number that is not null. Its codec is asked only about what is unusual. */
+    static long readNumber(Decoder in, IntegerCodec codec) {
+        byte[] bytes = in.buffer();
+        int start = in.position();
+        int length = in.remaining() == 0 ? -1 : bytes[start] - 1;
+        if (length < 0 || length > codec.width) {
+            if (!(codec.decode(in, 0) instanceof Number number)) {
+                throw new MalformedException("a null is not in its shortest form");
+            }
+            return number.longValue();
+        }
+        in.skip(1 + length);
+        return IntegerCodec.signedAt(bytes, start + 1, length);
+    }
+
+    private static int peek(Decoder in, int end) {
+        int at = in.position();
+        if (at + Component.TAG_BYTES > end) {
+            // What is left of a tag that was cut short makes the record end in the wrong place.
+            return PAST_THE_LAST;
+        }
+        byte[] bytes = in.buffer();
+        return (bytes[at] & 0xFF) << 16 | (bytes[at + 1] & 0xFF) << 8 | (bytes[at + 2] & 0xFF);
+    }
+
+    private static int skipTo(Decoder in, int end, int previous, int tag) {
+        int next = peek(in, end);
+        for (int last = previous; next < tag; last = next, next = peek(in, end)) {
+            if (next <= last) {
+                throw new MalformedException("a record's fields are out of order");
+            }
+            in.skip(Component.TAG_BYTES);
+            in.skip(Math.max(0, Codec.decodeLength(in)));
+        }
+        return next;
+    }
+}

@@ -1,0 +1,219 @@
+package dev.stillframe.core.codec;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.core.io.NumberOutput;
+import dev.stillframe.core.wire.Pieces;
+import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One JSON text while it is written. A codec knows where its commas go and has its names ready as bytes, so this keeps
+ * no state but a position. Text is escaped as Jackson escapes it.
+ */
+public final class JsonOutput extends OutputStream {
+    /** The most that {@link #literal} takes. */
+    static final int LITERAL_BYTES = 2 * Long.BYTES;
+
+    private static final int BUFFER_BYTES = 32 << 10;
+    private static final int MOST_NUMBER_BYTES = 20;
+    private static final int MOST_CHAR_BYTES = 6;
+    private static final int CHARS_AT_ONCE = 1024;
+
+    /** From this length it pays to look at eight characters at a time. */
+    private static final int BULK_CHARS = 16;
+
+    private static final long ONES = 0x0101_0101_0101_0101L;
+    private static final byte[] HEX = "0123456789ABCDEF".getBytes(ISO_8859_1);
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** Each thread's buffer, while no text is using it. */
+    private static final ThreadLocal<byte @Nullable [][]> SPARE = ThreadLocal.withInitial(() -> new byte[1][]);
+
+    private final byte[] buffer;
+    private final long mostBytes;
+    private int size;
+    private @Nullable Pieces earlier;
+
+    /** Writes a whole text. */
+    @FunctionalInterface
+    public interface Text {
+        void write(JsonOutput out);
+    }
+
+    private JsonOutput(byte[] buffer, long mostBytes) {
+        this.buffer = buffer;
+        this.mostBytes = mostBytes;
+    }
+
+    /** Null if the text is longer. A text that fits the buffer is copied once, and nothing else is allocated for it. */
+    public static byte @Nullable [] within(long mostBytes, Text text) {
+        byte[][] spare = SPARE.get();
+        byte[] buffer = spare[0] != null ? spare[0] : new byte[BUFFER_BYTES];
+        spare[0] = null;
+        try {
+            var out = new JsonOutput(buffer, mostBytes);
+            text.write(out);
+            return out.toBytes();
+        } catch (Pieces.TooLong _) {
+            return null;
+        } finally {
+            spare[0] = buffer;
+        }
+    }
+
+    @Override
+    public void write(int ascii) {
+        reserve(1);
+        buffer[size++] = (byte) ascii;
+    }
+
+    @Override
+    public void write(byte[] json) {
+        write(json, 0, json.length);
+    }
+
+    @Override
+    public void write(byte[] json, int offset, int length) {
+        if (length > BUFFER_BYTES) {
+            spill().write(json, offset, length);
+            return;
+        }
+        reserve(length);
+        System.arraycopy(json, offset, buffer, size, length);
+        size += length;
+    }
+
+    /** A few bytes, which {@link #wordOf} has packed. */
+    void literal(long first, long second, int length) {
+        reserve(LITERAL_BYTES);
+        WORD.set(buffer, size, first);
+        WORD.set(buffer, size + Long.BYTES, second);
+        size += length;
+    }
+
+    static long wordOf(byte[] bytes, int offset) {
+        return offset >= bytes.length ? 0 : (long) WORD.get(Arrays.copyOfRange(bytes, offset, offset + Long.BYTES), 0);
+    }
+
+    /** Text that needs neither quotes nor escapes. */
+    void bare(String ascii) {
+        write(ascii.getBytes(ISO_8859_1));
+    }
+
+    void nothing() {
+        literal('n' | 'u' << 8 | 'l' << 16 | 'l' << 24, 0, 4);
+    }
+
+    void bool(boolean value) {
+        if (value) {
+            literal('t' | 'r' << 8 | 'u' << 16 | 'e' << 24, 0, 4);
+        } else {
+            literal('f' | 'a' << 8 | 'l' << 16 | 's' << 24 | (long) 'e' << 32, 0, 5);
+        }
+    }
+
+    void number(int value) {
+        reserve(MOST_NUMBER_BYTES);
+        size = NumberOutput.outputInt(value, buffer, size);
+    }
+
+    void number(long value) {
+        reserve(MOST_NUMBER_BYTES);
+        size = NumberOutput.outputLong(value, buffer, size);
+    }
+
+    void string(String text) {
+        write('"');
+        int done = text.length() < BULK_CHARS || text.length() > BUFFER_BYTES ? 0 : copyPlainStart(text);
+        for (; done < text.length(); done += CHARS_AT_ONCE) {
+            escape(text, done, Math.min(text.length(), done + CHARS_AT_ONCE));
+        }
+        write('"');
+    }
+
+    /** Writes as much of a text as is plain ASCII, and says how much that was. */
+    private int copyPlainStart(String text) {
+        byte[] bytes = text.getBytes(ISO_8859_1);
+        int last = bytes.length - Long.BYTES;
+        int plain = 0;
+        while (plain <= last && isPlain((long) WORD.get(bytes, plain))) {
+            plain += Long.BYTES;
+        }
+        if (plain > last && isPlain((long) WORD.get(bytes, last))) {
+            plain = bytes.length;
+        }
+        write(bytes, 0, plain);
+        return plain;
+    }
+
+    /** A subtraction sets the top bit of a byte that was too small. A question mark may stand for a wider character. */
+    private static boolean isPlain(long word) {
+        long suspects = word
+                | (word - ONES * ' ')
+                | ((word ^ ONES * '"') - ONES)
+                | ((word ^ ONES * '\\') - ONES)
+                | ((word ^ ONES * '?') - ONES);
+        return (suspects & (ONES << 7)) == 0;
+    }
+
+    private void escape(String text, int from, int to) {
+        reserve((to - from) * MOST_CHAR_BYTES);
+        int at = size;
+        for (int i = from; i < to; i++) {
+            char next = text.charAt(i);
+            if (next >= ' ' && next < 0x80 && next != '"' && next != '\\') {
+                buffer[at++] = (byte) next;
+            } else {
+                at = special(next, at);
+            }
+        }
+        size = at;
+    }
+
+    private int special(char next, int start) {
+        int at = start;
+        int known = "\"\\\b\t\n\f\r".indexOf(next);
+        if (known >= 0) {
+            buffer[at++] = '\\';
+            buffer[at++] = (byte) "\"\\btnfr".charAt(known);
+        } else if (next < ' ' || Character.isSurrogate(next)) {
+            buffer[at++] = '\\';
+            buffer[at++] = 'u';
+            for (int shift = 12; shift >= 0; shift -= 4) {
+                buffer[at++] = HEX[next >> shift & 0xF];
+            }
+        } else if (next < 0x800) {
+            buffer[at++] = (byte) (0xC0 | next >> 6);
+            buffer[at++] = (byte) (0x80 | (next & 0x3F));
+        } else {
+            buffer[at++] = (byte) (0xE0 | next >> 12);
+            buffer[at++] = (byte) (0x80 | (next >> 6 & 0x3F));
+            buffer[at++] = (byte) (0x80 | (next & 0x3F));
+        }
+        return at;
+    }
+
+    private void reserve(int bytes) {
+        if (size + bytes > BUFFER_BYTES) {
+            spill();
+        }
+    }
+
+    private Pieces spill() {
+        if (earlier == null) {
+            earlier = new Pieces(mostBytes);
+        }
+        earlier.write(buffer, 0, size);
+        size = 0;
+        return earlier;
+    }
+
+    private byte[] toBytes() {
+        return earlier == null && size <= mostBytes ? Arrays.copyOf(buffer, size) : spill().join();
+    }
+}

@@ -1,0 +1,49 @@
+package dev.stillframe.core.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.JsonParser;
+import dev.stillframe.core.call.Json;
+import dev.stillframe.core.codec.Samples.Everything;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+/** Jackson is the oracle. */
+class JsonOutputTest {
+    private static final String AWKWARD = "\"\\/?\0\b\t\n\f\r\037 \177\u0080\u00ff\u0122\u07ff\u0800\ud83d\ude00\uffff";
+
+    @Property(seed = "1", tries = 2000)
+    void aStringIsEscapedAsJacksonEscapesIt(@ForAll long seed) {
+        var random = new Random(seed);
+        char[] letters = new char[random.nextInt(random.nextInt(50) == 0 ? 70_000 : 70)];
+        int rarity = 1 << random.nextInt(18);
+        for (int i = 0; i < letters.length; i++) {
+            letters[i] = random.nextInt(rarity) == 0
+                    ? AWKWARD.charAt(random.nextInt(AWKWARD.length()))
+                    : (char) random.nextInt('a', 'z');
+        }
+        String text = new String(letters);
+        Codec codec = Samples.codec(String.class);
+        byte[] expected = Json.value(out -> out.writeString(text));
+
+        assertThat(codec.toJsonWithin(text, expected.length)).isEqualTo(expected);
+        assertThat(codec.toJsonWithin(text, expected.length - 1)).isNull();
+    }
+
+    @Property(seed = "2", tries = 300)
+    void aValueIsWrittenAsJacksonWouldWriteItsTokens(@ForAll long seed) {
+        byte[] json = Samples.codec(Everything.class).toJson(new Samples(seed).everything());
+        assertThat(json).isEqualTo(Json.value(out -> {
+            try (JsonParser in = JsonInput.FACTORY.createParser(json)) {
+                while (in.nextToken() != null) {
+                    if (in.currentToken().isNumeric()) {
+                        out.writeNumber(in.getText());
+                    } else {
+                        out.copyCurrentEvent(in);
+                    }
+                }
+            }
+        }));
+    }
+}
