@@ -18,6 +18,7 @@
     <module>examples/probe</module>
     <module>examples/quillmarket</module>
     <module>examples/documents</module>
+    <module>examples/feed</module>
     <module>cluster</module>
     <module>server</module>
     <module>history</module>
@@ -70,6 +71,11 @@
       <dependency>
         <groupId>dev.stillframe</groupId>
         <artifactId>stillframe-documents</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.stillframe</groupId>
+        <artifactId>stillframe-feed</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

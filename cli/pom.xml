@@ -63,6 +63,11 @@
       <artifactId>stillframe-documents</artifactId>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.stillframe</groupId>
+      <artifactId>stillframe-feed</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -58,5 +58,13 @@
       </includes>
       <outputFileNameMapping>documents.jar</outputFileNameMapping>
     </dependencySet>
+    <dependencySet>
+      <outputDirectory>apps</outputDirectory>
+      <scope>provided</scope>
+      <includes>
+        <include>dev.stillframe:stillframe-feed</include>
+      </includes>
+      <outputFileNameMapping>feed.jar</outputFileNameMapping>
+    </dependencySet>
   </dependencySets>
 </assembly>

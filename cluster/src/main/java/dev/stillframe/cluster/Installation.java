@@ -28,7 +28,7 @@ public record Installation(Path home) {
         Path jar = nameOrJar.matches("[a-z]+") && Files.exists(example) ? example : Path.of(nameOrJar);
         if (!Files.isRegularFile(jar)) {
             throw new ClusterException(
-                    nameOrJar + " is neither a jar file nor an example (quillmarket, documents, probe)");
+                    nameOrJar + " is neither a jar file nor an example (quillmarket, documents, feed, probe)");
         }
         return jar;
     }
