@@ -38,7 +38,9 @@ final class KeyWatcher implements Runnable {
             if (!seen.equals(before)) {
                 keys.accept(ClusterFile.parse(seen).clientKeys());
                 if (before != null) {
-                    LOG.info("read the client keys again; other changes to {} need a restart", ClusterFile.NAME);
+                    LOG.info(
+                            "read the client keys again; changed limits and addresses in {} need a restart",
+                            ClusterFile.NAME);
                 }
             }
         } catch (IOException | ClusterException e) {

@@ -51,6 +51,7 @@ final class NodeLoop {
     private static final long MAX_WAIT_MICROS = 250_000;
     private static final long SWEEP_NANOS = 1_000_000_000;
     private static final long ADOPTION_WAIT_NANOS = 100_000;
+    private static final long LEAVING_SECONDS = 3;
 
     private final Transport transport = new Transport();
     private final PolledLoop loop = transport.loop();
@@ -205,8 +206,7 @@ final class NodeLoop {
         rosterFile.keep(roster);
         Topology next = roster.topology();
         if (!next.hasNode(settings.self())) {
-            removed = true;
-            loop.execute(() -> Halt.onFailure(this::drain));
+            leave();
             return false;
         }
         if (!settings.hasRoomFor(next)) {
@@ -217,6 +217,15 @@ final class NodeLoop {
             Halt.onFailure(() -> replica.adopt(next));
         }
         return true;
+    }
+
+    /** It turns clients away at once, but seals on until the other groups have heard that they need not wait for it. */
+    private void leave() {
+        if (!removed) {
+            removed = true;
+            loop.execute(() -> Halt.onFailure(() -> lanes.drain()));
+            var _ = loop.schedule(() -> Halt.onFailure(this::drain), LEAVING_SECONDS, TimeUnit.SECONDS);
+        }
     }
 
     private void restart(String reason) {

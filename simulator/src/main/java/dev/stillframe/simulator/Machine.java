@@ -4,6 +4,7 @@ import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.cluster.Settings;
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.replica.Replica;
 import java.io.IOException;
 import java.util.SplittableRandom;
@@ -22,7 +23,12 @@ public final class Machine {
     private static final long MOST_UPTIME_MICROS = 1L << 42;
 
     private final SimulatedCluster cluster;
-    private final Settings settings;
+    private final Topology given;
+    private Settings settings;
+
+    /** What its disk says, which a running process has too, unless it has left. */
+    private Topology known;
+
     private final SplittableRandom random;
     private final Drive drive = new Drive();
     private final Processor processor = new Processor();
@@ -34,6 +40,8 @@ public final class Machine {
     Machine(SimulatedCluster cluster, Settings settings, SplittableRandom random) {
         this.cluster = cluster;
         this.settings = settings;
+        this.given = settings.topology();
+        this.known = given;
         this.random = random;
         clocks = new Clocks(cluster.timeline());
     }
@@ -52,6 +60,40 @@ public final class Machine {
 
     public Settings settings() {
         return settings;
+    }
+
+    public long epoch() {
+        return known.epoch();
+    }
+
+    /** The epoch in which it was made. */
+    public long firstEpoch() {
+        return given.epoch();
+    }
+
+    /** Its disk has lost the later topologies, so that it starts again from its cluster file's. */
+    public void forgetEpochs() {
+        known = given;
+    }
+
+    /** Tells a running process of a topology. If that leaves it out, it stops for good. */
+    public void hear(Topology heard) {
+        if (process != null) {
+            process.post(replica -> learn(heard, replica));
+        }
+    }
+
+    private void learn(Topology heard, Replica replica) {
+        if (heard.epoch() <= known.epoch() || !known.hasNode(node())) {
+            return;
+        }
+        note("hears of " + heard);
+        known = heard;
+        if (heard.hasNode(node())) {
+            replica.adopt(heard);
+        } else {
+            drain();
+        }
     }
 
     public Drive drive() {
@@ -102,7 +144,15 @@ public final class Machine {
 
     /** Starts a process that loads {@code wrongJar}, if one is given, in the place of every application. */
     public void startWith(byte @Nullable [] wrongJar) {
-        if (process == null) {
+        if (process == null && known.hasNode(node()) && cluster.holdsSeat(this)) {
+            settings = new Settings(
+                    known,
+                    node(),
+                    settings.limits(),
+                    settings.tokenSecret(),
+                    settings.signingKey(),
+                    settings.heapBytes(),
+                    settings.storeBytes());
             note(wrongJar == null ? "starts" : "starts with the wrong code");
             clocks.restartAt(random.nextLong(1, MOST_UPTIME_MICROS));
             try {
@@ -168,10 +218,18 @@ public final class Machine {
         }
     }
 
-    void receive(int from, byte[] batch) {
+    /** As on a real link, the sender's topology comes first, and a node that nobody has announced is turned away. */
+    void receive(int from, Topology theirs, byte[] batch) {
         if (process != null) {
             traffic = traffic.received(batch.length);
-            process.post(replica -> replica.receive(from, batch, 0, batch.length));
+            process.post(replica -> {
+                if (from < known.nodes()) {
+                    learn(theirs, replica);
+                    if (theirs.epoch() <= settings.topology().epoch()) {
+                        replica.receive(from, batch, 0, batch.length);
+                    }
+                }
+            });
         }
     }
 
@@ -179,7 +237,7 @@ public final class Machine {
         traffic = traffic.sent(batch.length);
         cluster.trace().absorb(to, batch);
         cluster.observers().forEach(observer -> observer.sent(this, to, batch));
-        cluster.network().send(node(), to, batch);
+        cluster.network().send(this, to, batch);
     }
 
     void linkDown(int peer) {

@@ -1,6 +1,8 @@
 package dev.stillframe.simulator;
 
+import dev.stillframe.core.cluster.Topology;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -15,13 +17,18 @@ public final class Network {
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final List<LinkFault> faults = new ArrayList<>();
-    private final long[][] lastArrivalMicros;
+    private long[][] lastArrivalMicros = {};
 
     Network(SimulatedCluster cluster, RandomGenerator random) {
         this.cluster = cluster;
         this.random = random;
-        int nodes = cluster.topology().nodes();
-        lastArrivalMicros = new long[nodes][nodes];
+    }
+
+    void makeRoomFor(int nodes) {
+        long[][] before = lastArrivalMicros;
+        lastArrivalMicros = new long[nodes][];
+        Arrays.setAll(
+                lastArrivalMicros, from -> from < before.length ? Arrays.copyOf(before[from], nodes) : new long[nodes]);
     }
 
     /** Applies a fault on top of the others, to batches that are sent from now on. */
@@ -60,7 +67,9 @@ public final class Network {
         return faults.stream().anyMatch(fault -> fault.loss() == 1 && fault.appliesTo(from, to));
     }
 
-    void send(int from, int to, byte[] batch) {
+    void send(Machine sender, int to, byte[] batch) {
+        int from = sender.node();
+        Topology topology = sender.settings().topology();
         long lagMicros = 0;
         long jitterMicros = 0;
         int copies = 1;
@@ -78,7 +87,7 @@ public final class Network {
         lastArrivalMicros[from][to] = inOrderMicros;
         for (int copy = 0; copy < copies; copy++) {
             long arrivalMicros = inOrderMicros + lagMicros + random.nextLong(jitterMicros + 1);
-            cluster.timeline().at(arrivalMicros, () -> arrive(from, to, batch));
+            cluster.timeline().at(arrivalMicros, () -> arrive(sender, topology, to, batch));
         }
     }
 
@@ -97,10 +106,14 @@ public final class Network {
         return random.nextLong(LEAST_LATENCY_MICROS, MOST_LATENCY_MICROS);
     }
 
-    private void arrive(int from, int to, byte[] batch) {
+    private void arrive(Machine sender, Topology topology, int to, byte[] batch) {
+        int from = sender.node();
+        if (!cluster.holdsSeat(sender)) {
+            return;
+        }
         Machine receiver = cluster.machine(to);
         if (receiver.isUp()) {
-            receiver.receive(from, batch);
+            receiver.receive(from, topology, batch);
         } else if (random.nextDouble() < HINT_CHANCE / 10) {
             hint(from, to);
         }

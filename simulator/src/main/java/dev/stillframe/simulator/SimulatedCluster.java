@@ -2,10 +2,13 @@ package dev.stillframe.simulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stillframe.core.backup.Founding;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
+import dev.stillframe.core.checkpoint.Checkpoint;
+import dev.stillframe.core.checkpoint.Checkpoints;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
@@ -16,7 +19,6 @@ import dev.stillframe.core.submit.Command;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Machines, the network between them, and a client's way in. Time passes only inside the calls that wait.
@@ -49,39 +52,88 @@ public final class SimulatedCluster {
 
     private static final int KEY_BYTES = 32;
 
-    private final Topology topology;
+    private final long heapBytes;
+    private final SplittableRandom random;
+    private final byte[] tokenSecret;
     private final Limits limits;
     private final Timeline timeline = new Timeline();
     private final Trace trace = new Trace(timeline);
     private final Network network;
     private final List<Machine> machines = new ArrayList<>();
     private final List<Observer> observers = new ArrayList<>();
+    private Topology topology;
+    private List<Machine> present = List.of();
+    private @Nullable Checkpoint founding;
     private ServiceLog serviceLog = ServiceLog.STANDARD;
 
     /** A new cluster whose disks are formatted and whose machines are all down. */
     public SimulatedCluster(Topology topology, Limits limits, long heapBytes, long seed) {
         this.topology = topology;
         this.limits = limits;
-        SplittableRandom random = new SplittableRandom(seed);
+        this.heapBytes = heapBytes;
+        random = new SplittableRandom(seed);
         network = new Network(this, random.split());
-        byte[] tokenSecret = newKey(random);
-        for (int node = 0; node < topology.nodes(); node++) {
-            Settings settings = new Settings(
+        tokenSecret = newKey(random);
+        seat(topology.nodeNumbers(), _ -> true);
+    }
+
+    /** The groups that are added from now on start with the applications that this running replica has. */
+    public void foundGroupsFrom(Machine source) {
+        founding = Founding.checkpointOf(source.replica().founding());
+    }
+
+    /** Goes on to the next epoch, as the cluster file does. Returns the new machines, which are down. No old one knows yet. */
+    public List<Machine> begin(Topology next) {
+        Topology before = topology;
+        topology = next;
+        trace.note(() -> "the cluster file says " + next);
+        return seat(
+                next.nodeNumbers().stream()
+                        .filter(node -> !before.hasNode(node))
+                        .toList(),
+                group -> !before.hasGroup(group));
+    }
+
+    private List<Machine> seat(List<Integer> nodes, IntPredicate isNewGroup) {
+        network.makeRoomFor(topology.nodes());
+        for (int node : nodes) {
+            var settings = new Settings(
                     topology, node, limits, tokenSecret, newKey(random), heapBytes, heapBytes / HEAP_TO_STORE);
-            Machine machine = new Machine(this, settings, random.split());
-            machines.add(machine);
-            try {
-                Replica.format(machine.drive());
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+            var machine = new Machine(this, settings, random.split());
+            if (node < machines.size()) {
+                machines.get(node).kill();
+                machines.set(node, machine);
+            } else {
+                machines.add(machine);
+            }
+            if (settings.hasGroup() && isNewGroup.test(machine.group())) {
+                format(machine);
             }
         }
+        present = topology.nodeNumbers().stream().map(this::machine).toList();
+        return nodes.stream().map(this::machine).toList();
+    }
+
+    private void format(Machine machine) {
+        try {
+            Replica.format(machine.drive());
+            if (founding != null) {
+                Checkpoints.seed(machine.drive(), founding);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** False once a later machine has its number. */
+    boolean holdsSeat(Machine machine) {
+        return machine.equals(machines.get(machine.node()));
     }
 
     /** A new cluster in which every node is ready. */
     public static SimulatedCluster start(Topology topology, Limits limits, long seed) {
         SimulatedCluster cluster = new SimulatedCluster(topology, limits, DEFAULT_HEAP_BYTES, seed);
-        cluster.machines.forEach(Machine::start);
+        cluster.present.forEach(Machine::start);
         cluster.awaitReady();
         return cluster;
     }
@@ -110,8 +162,9 @@ public final class SimulatedCluster {
         return machines.get(node);
     }
 
+    /** Those of the present epoch. */
     public List<Machine> machines() {
-        return Collections.unmodifiableList(machines);
+        return present;
     }
 
     public List<Machine> group(int group) {
@@ -266,7 +319,7 @@ public final class SimulatedCluster {
     }
 
     private List<Machine> running() {
-        return machines.stream().filter(Machine::isRunning).toList();
+        return present.stream().filter(Machine::isRunning).toList();
     }
 
     private static byte[] newKey(SplittableRandom random) {

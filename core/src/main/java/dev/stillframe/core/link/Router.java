@@ -31,8 +31,8 @@ public final class Router {
     Router(Settings settings) {
         this.grid = Grid.of(settings.topology());
         this.self = settings.self();
-        this.byNode = new Neighbour[settings.topology().nodes()];
-        for (int node = 0; settings.hasGrid() && node < byNode.length; node++) {
+        this.byNode = new Neighbour[settings.nodeRoom()];
+        for (int node = 0; settings.hasGrid() && node < settings.topology().nodes(); node++) {
             if (grid.areNeighbours(self, node)) {
                 Neighbour neighbour = new Neighbour(node);
                 byNode[node] = neighbour;

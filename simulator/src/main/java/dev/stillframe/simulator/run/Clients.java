@@ -70,7 +70,7 @@ final class Clients {
     /** Has every node take an update, then show a whole cell, so that each cell is seen at least once. */
     void audit() {
         for (int i = 0; i < Math.max(cells.size(), cluster.machines().size()); i++) {
-            Machine machine = cluster.machine(i % cluster.machines().size());
+            Machine machine = cluster.machines().get(i % cluster.machines().size());
             String cell = cells.get(i % cells.size());
             long deadlineMicros = plan.limits().micros(Limit.MAX_DEADLINE_MS);
             recorder.send(
@@ -199,8 +199,9 @@ final class Clients {
     }
 
     private List<String> cellsOf(int group) {
-        return cells.stream()
+        List<String> own = cells.stream()
                 .filter(cell -> placement.getOrDefault(cell, -1) == group)
                 .toList();
+        return own.isEmpty() ? cells : own;
     }
 }

@@ -61,7 +61,7 @@ final class Crowd {
     }
 
     private void burst(Machine door) {
-        String home = cells.get(door.group());
+        String home = cells.get(Math.floorMod(door.group(), cells.size()));
         int reads = rush.throttled() && dice.chance(0.03) ? FLOOD : dice.between(2, rush.burst());
         for (int i = 0; i < reads; i++) {
             // A read that stays in its group is owed an answer, even if its method's other reads go to a runner.

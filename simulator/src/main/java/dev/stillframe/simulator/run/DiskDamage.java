@@ -1,5 +1,6 @@
 package dev.stillframe.simulator.run;
 
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.host.MemoryDisk;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
@@ -21,23 +22,35 @@ final class DiskDamage {
 
     private final SimulatedCluster cluster;
     private final Dice dice;
-    private final Map<Integer, Kind> damaged = new HashMap<>();
-    private final Map<Integer, MemoryDisk> backups = new HashMap<>();
+    private final Map<Machine, Kind> damaged = new HashMap<>();
+    private final Map<Machine, MemoryDisk> backups = new HashMap<>();
+    private int fewestVoting = Topology.MOST_REPLICAS;
 
     DiskDamage(SimulatedCluster cluster, Health health, Dice dice) {
         this.cluster = cluster;
         this.dice = dice;
-        health.onJoin(machine -> damaged.remove(machine.node()));
+        health.onJoin(machine -> damaged.remove(machine));
+    }
+
+    /** While groups are resized, the bound is that of the smaller size. */
+    void limitTo(int voting) {
+        fewestVoting = voting == Topology.MOST_REPLICAS
+                ? voting
+                : Math.min(voting, cluster.topology().voting());
+    }
+
+    boolean isNone() {
+        return cluster.machines().stream().noneMatch(damaged::containsKey);
     }
 
     /** Takes the copy that a later roll-back returns to. */
     void backUp(Machine machine) {
-        backups.put(machine.node(), machine.drive().disk().copy());
+        backups.put(machine, machine.drive().disk().copy());
     }
 
     /** Stops a machine and damages its disk, unless that would exceed the bound. */
     void inflict(Machine machine, Kind kind) {
-        MemoryDisk backup = backups.get(machine.node());
+        MemoryDisk backup = backups.get(machine);
         if (!isWithinBound(machine, kind) || (kind == Kind.ROLLED_BACK && backup == null)) {
             return;
         }
@@ -48,7 +61,8 @@ final class DiskDamage {
         } else {
             machine.drive().insert(kind == Kind.ROLLED_BACK && backup != null ? backup.copy() : new MemoryDisk());
         }
-        damaged.put(machine.node(), kind);
+        machine.forgetEpochs();
+        damaged.put(machine, kind);
     }
 
     /** Restarts a machine with code that diverges, which counts as damage until it has joined with the right code. */
@@ -56,16 +70,16 @@ final class DiskDamage {
         if (isWithinBound(machine, Kind.CORRUPT)) {
             machine.kill();
             machine.startWith(ProbeJars.WRONG);
-            damaged.put(machine.node(), Kind.CORRUPT);
+            damaged.put(machine, Kind.CORRUPT);
         }
     }
 
     private boolean isWithinBound(Machine machine, Kind kind) {
         List<Kind> others = cluster.group(machine.group()).stream()
-                .filter(other -> other.node() != machine.node() && damaged.containsKey(other.node()))
-                .map(other -> damaged.get(other.node()))
+                .filter(other -> !other.equals(machine) && damaged.containsKey(other))
+                .map(other -> damaged.get(other))
                 .toList();
-        int minority = cluster.topology().replicas() - cluster.topology().majority();
+        int minority = (Math.min(fewestVoting, cluster.topology().voting()) - 1) / 2;
         return others.size() < minority
                 && (kind == Kind.EMPTY || others.stream().allMatch(Kind.EMPTY::equals));
     }

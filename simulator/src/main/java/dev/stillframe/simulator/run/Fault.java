@@ -46,5 +46,16 @@ public enum Fault {
     /** An operator moves a few of the cells in use to another group, or undoes that. */
     MOVE,
 
-    REDEPLOY
+    /** A reader is added or removed, or a replica gains or loses the role. */
+    READER_CHANGE,
+    /** A group is added, or one that was added is removed. */
+    GROUP_CHANGE,
+    /** Every group gets another number of replicas. */
+    RESIZING,
+    REDEPLOY;
+
+    /** Whether it damages what only a group's replica has. */
+    boolean needsData() {
+        return this == EMPTY_DISK || this == ROLLED_BACK_DISK || this == CORRUPT_DISK || this == DIVERGED_CODE;
+    }
 }

@@ -7,13 +7,15 @@ import dev.stillframe.simulator.Network;
 import dev.stillframe.simulator.Observer;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Works out from the faults when each group kept its majority,  and who was frozen. */
+/** Works out from the faults when each group kept its majority, and who was frozen. */
 final class Health implements Observer {
     /** The time that a group gets to recover from a change, such as the loss of its leader. */
     private static final long SETTLE_MICROS = 1_000_000;
@@ -21,10 +23,11 @@ final class Health implements Observer {
     private static final long JOIN_POLL_MICROS = 50_000;
 
     /** Some groups, and the majorities of them that are in working order and hear each other. */
-    private record Calm(Set<String> groups, Set<String> nodes) {}
+    private record Calm(Set<String> groups, Set<String> nodes, Set<String> majorities) {}
 
     private final SimulatedCluster cluster;
-    private final boolean[] joined;
+    private final Set<Machine> joined = new HashSet<>();
+    private final Set<Machine> everJoined = new HashSet<>();
     private final Spells<Calm> calms;
     private final Spells<String> freezes;
     private final List<List<Machine>> majorities = new ArrayList<>();
@@ -33,13 +36,10 @@ final class Health implements Observer {
 
     Health(SimulatedCluster cluster) {
         this.cluster = cluster;
-        joined = new boolean[cluster.topology().nodes()];
+
         calms = new Spells<>(cluster.timeline());
         freezes = new Spells<>(cluster.timeline());
 
-        for (int group = 0; group < cluster.topology().groups(); group++) {
-            majorities.add(List.of());
-        }
         cluster.observe(this);
         pollJoins();
         // A new cluster has nothing to recover from.
@@ -52,16 +52,21 @@ final class Health implements Observer {
 
     @Override
     public void stopping(Machine machine) {
-        joined[machine.node()] = false;
+        joined.remove(machine);
         cluster.timeline().after(0, this::reassess);
+    }
+
+    boolean hasEverJoined(Machine machine) {
+        return everJoined.contains(machine);
     }
 
     /** To be called whenever a fault begins or ends. */
     void reassess() {
         List<Calm> now = new ArrayList<>();
-        for (int group = 0; group < majorities.size(); group++) {
+        majorities.clear();
+        for (int group : cluster.topology().groupNumbers()) {
             List<Machine> majority = majorityOf(group);
-            majorities.set(group, majority);
+            majorities.add(majority);
             if (!majority.isEmpty()) {
                 now.add(calmOf(majority));
             }
@@ -69,6 +74,16 @@ final class Health implements Observer {
         List<Machine> all = majorities.stream().flatMap(List::stream).toList();
         if (now.size() > 1 && areLinked(all, all)) {
             now.add(calmOf(all));
+        }
+        for (Machine reader : cluster.machines()) {
+            if (!reader.settings().hasGroup()
+                    && reader.isRunning()
+                    && majorities.stream().noneMatch(List::isEmpty)
+                    && areLinked(all, all)
+                    && areLinked(List.of(reader), all)) {
+                now.add(new Calm(
+                        calmOf(all).groups(), Set.of(reader.name()), calmOf(all).nodes()));
+            }
         }
         calms.holdNow(now);
         freezes.holdNow(cluster.machines().stream()
@@ -96,9 +111,10 @@ final class Health implements Observer {
         for (Machine machine : cluster.machines()) {
             if (machine.isUp()
                     && !machine.runsWrongCode()
-                    && !joined[machine.node()]
+                    && !joined.contains(machine)
                     && !machine.replica().status().role().equals("recovering")) {
-                joined[machine.node()] = true;
+                joined.add(machine);
+                everJoined.add(machine);
                 onJoin.accept(machine);
                 reassess();
             }
@@ -121,7 +137,7 @@ final class Health implements Observer {
                     .toList();
             List<Machine> sound = side.stream()
                     .filter(machine -> machine.isRunning()
-                            && joined[machine.node()]
+                            && joined.contains(machine)
                             && machine.drive().slownessMicros() == 0)
                     .toList();
             boolean clean = areLinked(side, side)
@@ -130,11 +146,22 @@ final class Health implements Observer {
                             .allMatch(outsider -> side.stream()
                                     .allMatch(insider -> network.isCut(outsider.node(), insider.node())
                                             || network.isCut(insider.node(), outsider.node())));
-            if (clean && sound.size() >= cluster.topology().majority()) {
+            if (clean && isMajority(sound)) {
                 return sound;
             }
         }
         return List.of();
+    }
+
+    /** During a resizing, under the epoch before as well, which some replica may still go by. */
+    private boolean isMajority(List<Machine> sound) {
+        return Stream.concat(
+                        Stream.of(cluster.topology()),
+                        sound.stream().map(machine -> machine.settings().topology()))
+                .allMatch(topology -> sound.stream()
+                                .filter(machine -> machine.settings().replica() < topology.voting())
+                                .count()
+                        >= topology.majority());
     }
 
     private boolean areLinked(List<Machine> some, List<Machine> others) {
@@ -152,10 +179,12 @@ final class Health implements Observer {
     }
 
     private static Calm calmOf(List<Machine> machines) {
+        Set<String> names = machines.stream().map(Machine::name).collect(Collectors.toCollection(TreeSet::new));
         return new Calm(
                 machines.stream()
                         .map(machine -> Topology.groupName(machine.group()))
                         .collect(Collectors.toCollection(TreeSet::new)),
-                machines.stream().map(Machine::name).collect(Collectors.toCollection(TreeSet::new)));
+                names,
+                names);
     }
 }

@@ -37,8 +37,8 @@ final class LogWatch implements Observer {
     LogWatch(SimulatedCluster cluster, Consumer<Violation> violations) {
         this.cluster = cluster;
         this.violations = violations;
-        nextHeights = new long[cluster.topology().nodes()];
-        unseenHeights = new long[cluster.topology().groups()];
+        nextHeights = new long[cluster.machine(0).settings().nodeRoom()];
+        unseenHeights = new long[cluster.machine(0).settings().groupRoom()];
         certifiedCounts = new long[nextHeights.length];
         cluster.observe(this);
         poll();
@@ -86,6 +86,9 @@ final class LogWatch implements Observer {
     }
 
     private void follow(Machine machine) {
+        if (!machine.settings().hasGroup()) {
+            return;
+        }
         String text = new String(machine.replica().log(nextHeights[machine.node()], POLL_BYTES), UTF_8);
         for (int start = 0, end; (end = text.indexOf('\n', start)) >= 0; start = end + 1) {
             String line = text.substring(start, end);

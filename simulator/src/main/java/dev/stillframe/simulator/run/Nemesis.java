@@ -22,18 +22,18 @@ final class Nemesis implements Observer {
     private final Health health;
     private final Dice dice;
     private final DiskDamage damage;
-    private final Set<Integer> everyone;
+    private final Operator operator;
     private final List<Circumstance> suspensions = new ArrayList<>();
     private boolean outageOnAck;
     private boolean stopped;
 
-    Nemesis(SimulatedCluster cluster, Plan plan, Health health, Dice dice) {
+    Nemesis(SimulatedCluster cluster, Plan plan, Health health, Coverage coverage, Dice dice) {
         this.cluster = cluster;
         this.plan = plan;
         this.health = health;
         this.dice = dice;
         damage = new DiskDamage(cluster, health, dice);
-        everyone = cluster.nodes(_ -> true);
+        operator = new Operator(cluster, health, damage, coverage, dice);
     }
 
     void start() {
@@ -61,6 +61,11 @@ final class Nemesis implements Observer {
         return List.copyOf(suspensions);
     }
 
+    /** A change that is under way goes on after the storm. */
+    boolean hasFinished() {
+        return operator.isIdle();
+    }
+
     void acknowledged(int group) {
         if (outageOnAck && !stopped) {
             outageOnAck = false;
@@ -76,7 +81,7 @@ final class Nemesis implements Observer {
     private void restartLater(Machine machine) {
         after(stopped ? 0 : dice.duration(5, 3_000), () -> {
             machine.start();
-            if (!machine.isUp()) {
+            if (!machine.isUp() && cluster.machines().contains(machine)) {
                 restartLater(machine);
             }
         });
@@ -85,7 +90,11 @@ final class Nemesis implements Observer {
     private void scheduleNext() {
         after((long) (dice.random().nextDouble(2) * plan.faultGapMicros()), () -> {
             if (!stopped) {
-                inject(dice.pick(plan.faults()), dice.between(0, plan.victims() - 1));
+                List<Integer> groups = cluster.topology().groupNumbers().stream()
+                        .filter(group -> group < plan.victims()
+                                || group >= plan.topology().groups())
+                        .toList();
+                inject(dice.pick(plan.faults()), dice.pick(groups));
                 scheduleNext();
             }
         });
@@ -94,7 +103,7 @@ final class Nemesis implements Observer {
     private void inject(Fault fault, int group) {
         cluster.trace().note(() -> "nemesis chooses " + fault);
         List<Machine> members = cluster.group(group);
-        Machine victim = dice.chance(0.5) ? cluster.leader(group).orElse(dice.pick(members)) : dice.pick(members);
+        Machine victim = victimOf(fault, group);
         switch (fault) {
             case KILL -> victim.kill();
             case POWER_CUT -> victim.cutPower();
@@ -106,19 +115,16 @@ final class Nemesis implements Observer {
             case PAUSE -> pause(List.of(victim));
             case GROUP_PAUSE -> pause(members);
             case DRAIN -> victim.drain();
-            case ISOLATION -> impose(LinkFault.cut(nodes(List.of(victim)), everyone));
+            case ISOLATION -> impose(LinkFault.cut(nodes(List.of(victim)), cluster.nodes(_ -> true)));
             case GROUP_SPLIT -> impose(cutWithin(members, dice.some(members, dice.between(1, members.size() / 2 + 1))));
             case GROUP_ISOLATION -> impose(cutWithin(cluster.machines(), members));
-            case GROUP_PAIR_CUT ->
-                impose(LinkFault.cut(
-                        nodes(members),
-                        nodes(cluster.group((group + 1) % cluster.topology().groups()))));
+            case GROUP_PAIR_CUT -> impose(LinkFault.cut(nodes(members), nodes(cluster.group(groupAfter(group)))));
             case RANDOM_PARTITION -> impose(cutWithin(cluster.machines(), someMachines(victim)));
             case ONE_WAY_CUT -> impose(LinkFault.cutOneWay(someNodes(victim), someNodes(victim)));
             case FLAKY_LINKS ->
                 impose(new LinkFault(
                         someNodes(victim),
-                        everyone,
+                        cluster.nodes(_ -> true),
                         true,
                         dice.oneOf(0, 2, 10, 40) / 100.0,
                         dice.oneOf(0, 10, 50) / 100.0,
@@ -163,6 +169,9 @@ final class Nemesis implements Observer {
             case CLOCK_DRIFT -> victim.clocks().drift(dice.between(-MOST_DRIFT_PPM, MOST_DRIFT_PPM));
             case CLOCKS_APART -> runAhead(members);
             case MOVE -> moveCells(victim);
+            case READER_CHANGE -> operator.changeReaders();
+            case GROUP_CHANGE -> operator.changeGroups(!plan.faults().contains(Fault.MOVE));
+            case RESIZING -> operator.resize();
             case REDEPLOY ->
                 cluster.submitDeployment(
                         victim.node(),
@@ -182,8 +191,29 @@ final class Nemesis implements Observer {
         }
     }
 
+    /** A group's leader or any of its replicas, or else a reader of either kind. */
+    private Machine victimOf(Fault fault, int group) {
+        List<Machine> readers = readers().stream()
+                .filter(reader -> reader.settings().hasGroup() || !fault.needsData())
+                .toList();
+        if (!readers.isEmpty() && dice.chance(0.25)) {
+            return dice.pick(readers);
+        }
+        List<Machine> members = cluster.group(group);
+        return dice.chance(0.5) ? cluster.leader(group).orElse(dice.pick(members)) : dice.pick(members);
+    }
+
+    private List<Machine> readers() {
+        return cluster.topology().readers().stream().map(cluster::machine).toList();
+    }
+
+    private int groupAfter(int group) {
+        List<Integer> groups = cluster.topology().groupNumbers();
+        return groups.get((groups.indexOf(group) + 1) % groups.size());
+    }
+
     private void ambush(List<Machine> members) {
-        int minority = members.size() - cluster.topology().majority();
+        int minority = (members.size() - 1) / 2;
         List<Machine> shuffled = dice.some(members, members.size());
         List<Machine> behind = shuffled.subList(0, minority);
         List<Machine> forgetful = shuffled.subList(minority, 2 * minority);
@@ -278,7 +308,7 @@ final class Nemesis implements Observer {
         List<Machine> all = cluster.machines();
         return switch (dice.between(0, 3)) {
             case 0 -> List.of(victim);
-            case 1 -> cluster.group(victim.group());
+            case 1 -> victim.settings().hasGroup() ? cluster.group(victim.group()) : readers();
             case 2 -> dice.some(all, dice.between(1, all.size()));
             default -> all;
         };

@@ -2,6 +2,7 @@ package dev.stillframe.simulator.run;
 
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.ReaderChoice;
 import dev.stillframe.core.cluster.Topology;
 import java.util.Arrays;
 import java.util.List;
@@ -44,10 +45,9 @@ public record Plan(
                 .with(Limit.CHECKPOINT_BYTES, dice.oneOf(1 << 10, 8 << 10, 64 << 10, 32 << 20));
         if (replicas <= 3 && dice.chance(0.25)) {
             topology = new Topology(dice.between(3, 7), replicas);
-            limits = limits.with(Limit.MESH_GROUPS, 2).with(Limit.GRID_BLOCK_INTERVAL_MS, dice.oneOf(5, 10));
         }
         return new Plan(
-                topology,
+                withReaders(topology, dice.split()),
                 limits,
                 dice.oneOf(4 << 20, 16 << 20),
                 dice.some(List.of(Fault.values()), dice.oneOf(1, 2, 3, 4, 6, 10, Fault.values().length)),
@@ -59,16 +59,23 @@ public record Plan(
                 dice.chance(0.4) ? Habit.draw(dice) : null);
     }
 
+    /** None at all, followers, nodes with no vote, or both. */
+    private static Topology withReaders(Topology voters, Dice dice) {
+        return ReaderChoice.addFollowers(voters, dice.oneOf(0, 0, 1, 2, 2, 3), node -> node)
+                .withReadersApart(dice.oneOf(0, 0, 0, 1, 1, 2));
+    }
+
     @Override
     public String toString() {
         String changed = Arrays.stream(Limit.values())
                 .filter(limit -> limits.get(limit) != limit.defaultValue())
                 .map(limits::describe)
                 .collect(Collectors.joining(", "));
-        return "%d groups of %d with %d MiB heaps, %s; for %d ms, every %d ms one of %s%s%s"
+        return "%d groups of %d and the readers %s, with %d MiB heaps, %s; for %d ms, every %d ms one of %s%s%s"
                 .formatted(
                         topology.groups(),
                         topology.replicas(),
+                        topology.readers().stream().map(topology::nodeName).toList(),
                         heapBytes >> 20,
                         changed,
                         stormMicros / 1000,

@@ -87,7 +87,7 @@ public final class Run {
         LogWatch logs = new LogWatch(cluster, violations::add);
         Health health = new Health(cluster);
 
-        Nemesis nemesis = new Nemesis(cluster, plan, health, dice.split());
+        Nemesis nemesis = new Nemesis(cluster, plan, health, coverage, dice.split());
         Clients clients = new Clients(cluster, plan, placement, recorder, dice.split(), nemesis::acknowledged);
 
         clients.start();
@@ -96,6 +96,7 @@ public final class Run {
         clients.stop();
         nemesis.stop();
 
+        cluster.await("the last change to finish", nemesis::hasFinished);
         cluster.await("every replica to recover", health::isWhollyCalm);
         cluster.awaitReady();
         cluster.await(

@@ -1,0 +1,152 @@
+package dev.stillframe.simulator.run;
+
+import dev.stillframe.core.cluster.NextEpoch;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedCluster;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Changes readers, groups and replicas as the commands do, one change at a time, but waits only for what safety needs. It
+ * tells one node of each epoch at a time, and the links have to do the rest.
+ */
+final class Operator {
+    private static final long POLL_MICROS = 30_000;
+    private static final int MOST_NODES = 28;
+
+    private final SimulatedCluster cluster;
+    private final Health health;
+    private final DiskDamage damage;
+    private final Coverage coverage;
+    private final Dice dice;
+    private boolean busy;
+
+    Operator(SimulatedCluster cluster, Health health, DiskDamage damage, Coverage coverage, Dice dice) {
+        this.cluster = cluster;
+        this.health = health;
+        this.damage = damage;
+        this.coverage = coverage;
+        this.dice = dice;
+    }
+
+    boolean isIdle() {
+        return !busy;
+    }
+
+    void changeReaders() {
+        Topology now = cluster.topology();
+        int node = dice.pick(now.nodeNumbers());
+        if (!busy) {
+            boolean apart = dice.chance(0.4) && now.nodeNumbers().size() < MOST_NODES;
+            take(
+                    apart ? NextEpoch.addReadersApart(now, 1) : NextEpoch.setReader(now, node, !now.isReader(node)),
+                    this::finish);
+        }
+    }
+
+    void changeGroups(boolean mayRemove) {
+        Topology now = cluster.topology();
+        List<Integer> added = now.groupNumbers().stream()
+                .filter(group -> group >= now.foundingGroups())
+                .toList();
+        List<Machine> ready = cluster.machines().stream()
+                .filter(machine -> machine.settings().hasGroup()
+                        && machine.isRunning()
+                        && machine.replica().isReady())
+                .toList();
+        if (busy || ready.isEmpty()) {
+            return;
+        }
+        if (mayRemove && !added.isEmpty() && dice.chance(0.5)) {
+            take(NextEpoch.removeGroup(now, dice.pick(added)), this::finish);
+        } else if (now.nodeNumbers().size() + now.replicas() <= MOST_NODES) {
+            cluster.foundGroupsFrom(dice.pick(ready));
+            take(NextEpoch.addGroups(now, 1), this::finish);
+        }
+    }
+
+    void resize() {
+        int wanted = dice.oneOf(1, 2, 3, 3, 5, 5, 7);
+        if (!busy && wanted * cluster.topology().groupNumbers().size() <= MOST_NODES) {
+            busy = true;
+            damage.limitTo(wanted);
+            stepToward(wanted);
+        }
+    }
+
+    private void stepToward(int wanted) {
+        Topology now = cluster.topology();
+        boolean done = NextEpoch.hasSize(now, wanted);
+        Topology next = done ? now : NextEpoch.resize(now, wanted);
+        when(() -> isSettled() && (next.voting() == now.voting() || areVotersWhole(next)), () -> {
+            if (done) {
+                coverage.add("resizings", 1);
+                finish();
+            } else {
+                take(next, () -> stepToward(wanted));
+            }
+        });
+    }
+
+    private void finish() {
+        damage.limitTo(Topology.MOST_REPLICAS);
+        busy = false;
+    }
+
+    private void take(Topology next, Runnable then) {
+        busy = true;
+        coverage.add("epochs", 1);
+        List<Machine> leaving = cluster.machines().stream()
+                .filter(machine -> !next.hasNode(machine.node()))
+                .toList();
+        cluster.begin(next).forEach(Machine::start);
+        // One that is not told lingers under its old topology.
+        leaving.stream().filter(_ -> dice.chance(0.5)).forEach(machine -> machine.hear(next));
+        health.reassess();
+        tell(next);
+        when(
+                () -> cluster.machines().stream()
+                        .anyMatch(machine -> isOld(machine) && machine.epoch() == next.epoch()),
+                then);
+    }
+
+    private boolean isOld(Machine machine) {
+        return machine.firstEpoch() < cluster.topology().epoch();
+    }
+
+    private void tell(Topology next) {
+        if (cluster.topology().epoch() == next.epoch()
+                && cluster.machines().stream().anyMatch(machine -> machine.epoch() < next.epoch())) {
+            dice.pick(cluster.machines()).hear(next);
+            cluster.timeline().after(dice.duration(10, 500), () -> tell(next));
+        }
+    }
+
+    private boolean isSettled() {
+        Topology now = cluster.topology();
+        return now.groupNumbers().stream()
+                .allMatch(group -> cluster.group(group).stream()
+                        .anyMatch(machine -> machine.isRunning()
+                                && machine.replica().footing().settledEpoch() == now.epoch()));
+    }
+
+    /** A replica that has never joined, or has lost its disk, would use up the losses that the next size can bear. */
+    private boolean areVotersWhole(Topology next) {
+        return damage.isNone()
+                && cluster.machines().stream()
+                        .filter(machine ->
+                                next.isVoter(machine.node()) && next.replicaOf(machine.node()) < next.voting())
+                        .allMatch(health::hasEverJoined);
+    }
+
+    private void when(BooleanSupplier condition, Runnable then) {
+        cluster.timeline().after(POLL_MICROS, () -> {
+            if (condition.getAsBoolean()) {
+                then.run();
+            } else {
+                when(condition, then);
+            }
+        });
+    }
+}
