@@ -1,6 +1,5 @@
 package dev.stillframe.cli;
 
-import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.simulator.run.Coverage;
@@ -100,17 +99,14 @@ final class SimulateCommand implements Callable<Integer> {
                             description = "For each group and second.")
                     double updates,
             @Option(names = "--strike", description = "Kill a tenth of the nodes, and slow another tenth by 100 ms.")
-                    boolean strike,
-            @Option(names = "--mesh", description = "Let all nodes talk directly, however many they are.")
-                    boolean mesh) {
-        Limits limits = mesh ? Limits.DEFAULTS.with(Limit.MESH_GROUPS, Integer.MAX_VALUE) : Limits.DEFAULTS;
+                    boolean strike) {
         print(SteadyLoad.Report.HEADING);
         for (int groups : sizes) {
             Topology topology =
                     SteadyLoad.withReaders(new Topology(groups, replicas), (int) Math.ceil(readers * groups));
             print(
                     "%s",
-                    SteadyLoad.measure(topology, limits, new SteadyLoad.Offer(reads, updates, strike), from)
+                    SteadyLoad.measure(topology, Limits.DEFAULTS, new SteadyLoad.Offer(reads, updates, strike), from)
                             .line());
         }
     }

@@ -15,7 +15,13 @@ import java.util.List;
 public final class ClusterFile {
     /** Limits of mechanisms that are gone. An earlier release's file may set them, to no effect. */
     private static final List<String> RETIRED_LIMITS = List.of(
-            "row_cache_heap_percent", "table_copy_heap_percent", "result_cache_heap_percent", "pooled_read_groups");
+            "row_cache_heap_percent",
+            "table_copy_heap_percent",
+            "result_cache_heap_percent",
+            "pooled_read_groups",
+            "mesh_groups",
+            "grid_block_interval_ms",
+            "grid_batch_ms");
 
     public static final String NAME = "cluster.toml";
 

@@ -23,13 +23,11 @@ import dev.stillframe.history.probe.Step;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each bug that a seed has found, as a story of its own, because a seed tells another once the code changes. */
@@ -532,98 +530,6 @@ class RegressionTest {
 
         assertThat(cluster.awaitLeader(0).replica().counters().get(Counter.HOLDS_BY_CLOCK))
                 .isZero();
-    }
-
-    @Test
-    void aReadNeedsNoRelayThatHasJustLostItsWayOnward() {
-        startBehindOneRelay();
-        cluster.network().add(LinkFault.cut(Set.of(0), Set.of(1)));
-
-        answer(cluster.call(1, within(1_000, "cell-2", WALK)));
-    }
-
-    @Test
-    void anUpdateNeedsNoRelayThatHasJustLostItsWayOnward() {
-        startBehindOneRelay();
-        cluster.network().add(LinkFault.cut(Set.of(0), Set.of(1)));
-
-        answer(cluster.call(1, within(1_000, "cell-2", new Argument.Put("a", "v"))));
-    }
-
-    @Test
-    void readsNeedNoRelayThatLosesSomeBatches() {
-        startBehindOneRelay();
-        cluster.network().add(new LinkFault(Set.of(0), Set.of(1, 2), true, 0.4, 0, 0, 0));
-
-        for (int i = 0; i < 20; i++) {
-            answer(cluster.call(1, within(1_000, "cell-2", walkOf(3, "round-" + i))));
-        }
-    }
-
-    @Test
-    void aReadNeedsNoRelayThatIsSlow() {
-        startBehindOneRelay();
-        cluster.network().add(LinkFault.lag(Set.of(0), Set.of(1, 2), 140 * MILLISECOND));
-
-        answer(cluster.call(1, within(1_000, "cell-2", walkOf(150, "key"))));
-    }
-
-    @Test
-    void aMoveThatARelayLosesLeavesTimeForAnother() {
-        for (int cutAtMs = 0; cutAtMs < 100; cutAtMs += 5) {
-            startBehindOneRelay();
-            List<Response> responses = new ArrayList<>();
-            cluster.submit(1, within(700, "cell-2", walkOf(150, "key")), responses::add);
-            runFor(cutAtMs * MILLISECOND);
-            cluster.network().add(LinkFault.cut(Set.of(0), Set.of(1)));
-            cluster.await("the response", () -> !responses.isEmpty());
-
-            answer(responses.getFirst());
-        }
-    }
-
-    @Test
-    void twoNodesWithoutADirectLinkKeepToTheGrid() {
-        startBehindOneRelay();
-        cluster.network().add(LinkFault.cutOneWay(Set.of(2), Set.of(1)));
-        cluster.network().add(LinkFault.lag(Set.of(0), Set.of(1), 110 * MILLISECOND));
-
-        answer(cluster.call(1, within(1_000, "cell-2", walkOf(3, "key"))));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, false", "false, true", "true, true"})
-    void saturatedNodesNeedNoRelayThatIsCutOffOrSlow(boolean caller, boolean callee) {
-        LinkFault cut = LinkFault.cut(Set.of(0), Set.of(2));
-        LinkFault lag = LinkFault.lag(Set.of(0), Set.of(1, 2), 140 * MILLISECOND);
-        Map.of(new Argument.Put("a", "v"), List.of(cut), walkOf(150, "key"), List.of(cut, lag))
-                .forEach((argument, faults) -> faults.forEach(fault -> {
-                    startBehindOneRelay();
-                    saturate(cluster.nodes(node -> (caller && node == 1) || (callee && node == 2)));
-                    cluster.network().add(fault);
-
-                    answer(cluster.call(1, within(1_000, "cell-2", argument)));
-                }));
-    }
-
-    /** Slows these nodes, and keeps them at work from now on. */
-    private void saturate(Set<Integer> nodes) {
-        for (int node : nodes) {
-            cluster.machine(node).processor().slowTo(3 * MILLISECOND, 0);
-            for (long at = 0; at < 3 * SECOND; at += 2 * MILLISECOND) {
-                cluster.timeline().after(at, () -> cluster.submit(node, within(1_000, "cell-" + node, WALK), _ -> {}));
-            }
-        }
-        runFor(SECOND);
-        assertThat(nodes)
-                .allMatch(node ->
-                        cluster.machine(node).replica().status().gauges().get("busy_percent") >= 85);
-    }
-
-    /** On this grid, all that passes between nodes 1 and 2 goes through node 0. */
-    private void startBehindOneRelay() {
-        start(3, 1, Limits.DEFAULTS.with(Limit.MESH_GROUPS, 2));
-        runFor(SECOND);
     }
 
     private static Argument walkOf(int keys, String prefix) {

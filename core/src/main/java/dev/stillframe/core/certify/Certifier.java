@@ -44,6 +44,11 @@ public final class Certifier {
         return pulses.eager();
     }
 
+    /** Whether its last pulse took long to be echoed by a majority. */
+    public boolean isSlow() {
+        return pulses.tripMicros() > RoundTrips.SLOW_MICROS;
+    }
+
     /** Whether so many followers computed another digest that this leader's can never be certified. */
     public boolean isOutvoted() {
         return differing.get(0, node.topology().voting()).cardinality()

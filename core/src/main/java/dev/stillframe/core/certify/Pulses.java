@@ -56,6 +56,7 @@ final class Pulses {
     /** A ledger that is being rebuilt goes back, and this does not. */
     private long sealed;
 
+    private long tripMicros;
     private long askedRoundAt;
     private long askAllAt = Long.MAX_VALUE;
 
@@ -120,12 +121,20 @@ final class Pulses {
         }
     }
 
+    long tripMicros() {
+        return tripMicros;
+    }
+
     private void countEchoes() {
         long[] echoes = new long[node.topology().voting()];
         Arrays.setAll(
                 echoes, replica -> replica == node.settings().replica() ? horizon.pulseAt() : followers[replica].echo);
         Arrays.sort(echoes);
-        followedAt = Math.max(followedAt, echoes[echoes.length - node.topology().majority()]);
+        long echoed = echoes[echoes.length - node.topology().majority()];
+        if (echoed > followedAt) {
+            followedAt = echoed;
+            tripMicros = node.now() - echoed;
+        }
         horizon.followed(followedAt);
         for (int replica = 0; replica < node.topology().replicas(); replica++) {
             Follower follower = followers[replica];

@@ -30,9 +30,6 @@ public enum Limit {
     FAILED_MESSAGE_HEAP_PERCENT(5, "the share of the heap for failed messages that wait for an operator"),
     BLOCK_INTERVAL_MS(5, "the least time between a group's blocks"),
     CROWDED_BLOCK_INTERVAL_MS(20, "the same, while many updates arrive whether or not earlier ones have been answered"),
-    MESH_GROUPS(16, "the most groups whose nodes all talk directly; more are laid out in a grid"),
-    GRID_BLOCK_INTERVAL_MS(10, "on a grid, the least time between a group's blocks"),
-    GRID_BATCH_MS(6, "on a grid, the time between batches to a node of another group"),
     CHECKPOINT_BYTES(32 << 20, "the least that is logged or changed between checkpoints");
 
     private final long defaultValue;

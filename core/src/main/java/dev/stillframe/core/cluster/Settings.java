@@ -123,13 +123,8 @@ public final class Settings {
         return topology.replicaOf(self);
     }
 
-    /** Whether the cluster is so large that messages cross a {@link Grid}. */
-    public boolean hasGrid() {
-        return topology.groups() > limits.get(Limit.MESH_GROUPS);
-    }
-
     public long blockIntervalMicros() {
-        return limits.micros(hasGrid() ? Limit.GRID_BLOCK_INTERVAL_MS : Limit.BLOCK_INTERVAL_MS);
+        return limits.micros(Limit.BLOCK_INTERVAL_MS);
     }
 
     /** A limit that is set as a share of the heap. */

@@ -39,7 +39,6 @@ public enum Tag {
     CODE_ROW,
     POLL,
     VITALS,
-    HOP,
+
     PING,
-    BYPASS,
 }

@@ -22,7 +22,6 @@ public enum Counter {
     ROWS_COPIED("rows that came as part of a whole table"),
     ROWS_SERVED("rows and ranges sent to other nodes"),
 
-    MESSAGES_PASSED("messages passed on across a grid"),
     FETCHES_RETRIED("fetches sent again to another replica"),
     FEED_BLOCKS("blocks that were applied to the store"),
     FEED_BYTES_SENT("bytes of blocks sent to nodes that follow this group"),

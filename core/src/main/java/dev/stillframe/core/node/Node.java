@@ -7,7 +7,6 @@ import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.host.Host;
 import dev.stillframe.core.link.LinkMessage;
 import dev.stillframe.core.link.Outbox;
-import dev.stillframe.core.link.Router;
 import dev.stillframe.core.metrics.Counters;
 import dev.stillframe.core.time.ClusterClock;
 import dev.stillframe.core.time.Load;
@@ -31,7 +30,7 @@ public record Node(
                 host,
                 timers,
                 clock,
-                new Outbox(settings, host, timers::now, clock::now, timers.load()::patienceMicros, counters),
+                new Outbox(settings, host, clock::now, counters),
                 counters,
                 new Memory(settings));
     }
@@ -62,17 +61,8 @@ public record Node(
         return timers.now();
     }
 
-    public Router router() {
-        return outbox.router();
-    }
-
     public void send(int node, LinkMessage message) {
         outbox.send(node, message);
-    }
-
-    /** Hears that a node's answer is overdue, for which the relays on the way may be to blame. */
-    public void overdue(int node) {
-        outbox.bypass(node, load().isSaturated());
     }
 
     public Load load() {

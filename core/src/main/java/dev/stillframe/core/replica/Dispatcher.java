@@ -6,9 +6,6 @@ import dev.stillframe.core.feed.ProvenPiece;
 import dev.stillframe.core.feed.TableSizes;
 import dev.stillframe.core.fetch.Behind;
 import dev.stillframe.core.frame.Confirmation;
-import dev.stillframe.core.link.Bypass;
-import dev.stillframe.core.link.Hop;
-import dev.stillframe.core.link.Ping;
 import dev.stillframe.core.link.Tag;
 import dev.stillframe.core.link.Via;
 import dev.stillframe.core.node.Node;
@@ -76,12 +73,6 @@ final class Dispatcher {
             }
             case POLL -> node.send(from, vitals());
             case VITALS -> protocols.survey.receive(from, Vitals.read(in));
-            case HOP -> pass(Hop.read(in, topology));
-            case PING -> node.outbox().receive(from, Ping.read(in));
-            case BYPASS ->
-                node.outbox()
-                        .bypasses()
-                        .receive(from, Bypass.read(in), node.load().isSaturated());
             case VIA -> pass(Via.read(in, topology));
             default -> {
                 if (protocols.voter == null) {
@@ -92,22 +83,13 @@ final class Dispatcher {
         }
     }
 
-    private void pass(Hop hop) {
-        if (hop.target() == node.self()) {
-            dispatch(hop.origin(), hop.inner(), hop.body());
-        } else {
-            node.outbox().pass(hop);
-        }
-    }
-
     private void pass(Via via) {
-        if (via.inner() == Tag.VIA || via.inner() == Tag.HOP) {
+        if (via.inner() == Tag.VIA) {
             throw new MalformedException("a detour within a detour");
         }
         if (via.target() == node.self()) {
             dispatch(via.origin(), via.inner(), new Decoder(via.body()));
-        } else if (via.inner() == Tag.FORWARD) {
-            node.outbox().sendSoon(via.target(), via);
+
         } else {
             node.send(via.target(), via);
         }

@@ -70,7 +70,7 @@ public final class Replica {
             return;
         }
         node.timers().refresh();
-        node.router().linkDown(peer);
+
         protocols.feeds.linkDown(peer);
         protocols.submissions.linkDown(peer);
         protocols.reads.linkDown(peer);
@@ -228,16 +228,14 @@ public final class Replica {
         if (node.outbox().hasOwn() || (voter != null && voter.replication.hasWork())) {
             node.timers().wakeAt(node.now());
         }
-        node.timers().wakeAt(node.outbox().flush());
+        node.outbox().flush();
         finishDraining();
         return node.timers().untilNextTurn();
     }
 
     /** How long the host should let events gather between turns, in microseconds. Zero while the node is quiet. */
     public long paceMicros() {
-        return node.settings().hasGrid()
-                ? node.load().relayPaceMicros()
-                : node.load().paceMicros();
+        return node.load().paceMicros();
     }
 
     /** Hears that the host could not keep to that pace, for want of a core. */

@@ -5,6 +5,7 @@ import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.certify.Certifier;
 import dev.stillframe.core.certify.Report;
 import dev.stillframe.core.certify.Reporter;
+import dev.stillframe.core.certify.RoundTrips;
 import dev.stillframe.core.checkpoint.Checkpoints;
 import dev.stillframe.core.consensus.Raft;
 import dev.stillframe.core.frame.Ask;
@@ -41,6 +42,7 @@ final class Replication implements Raft.Events {
     final Raft raft;
     final Applier applier;
     final Reporter reporter;
+    final RoundTrips roundTrips;
     final Reproducer reproducer;
     final ClockSearch clockSearch;
     private final Node node;
@@ -66,6 +68,7 @@ final class Replication implements Raft.Events {
         this.frames = frames;
         this.reporter = new Reporter(node, ledger, horizon);
         this.reproducer = new Reproducer(node, ledger, catalogs, jobs);
+        this.roundTrips = new RoundTrips(node);
         this.replies = new Replies(node, leaders, -1);
         this.raft = Raft.open(node.settings(), node.host(), Applier.positionOf(base), this);
         this.applier = new Applier(node, ledger, catalogs, checkpoints, raft, jobs, this::rebuilt);
@@ -166,11 +169,12 @@ final class Replication implements Raft.Events {
             proposer.cut();
         }
         applier.turn();
-        if (node.load().isSaturated()) {
+        roundTrips.turn(certifier != null && certifier.isSlow());
+        if (node.load().isSaturated() || roundTrips.isOutrun()) {
             // One that has just started is cold, and would stall every group if the lead came back to it under load.
             raft.decline();
         }
-        if (abstaining != (draining || applier.isRebuilding() || node.router().isOutrun())) {
+        if (abstaining != (draining || applier.isRebuilding() || roundTrips.isOutrun())) {
             abstaining = !abstaining;
             raft.abstain(abstaining);
         }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.certify.Ping;
 import dev.stillframe.core.certify.Pulse;
 import dev.stillframe.core.certify.Report;
 import dev.stillframe.core.cluster.Topology;
@@ -34,6 +35,7 @@ final class VoterDispatcher {
             case TRANSFER -> replication.applier.transfer().receive(topology.replicaOf(from), in);
             case PULSE -> replication.reporter.receive(Pulse.read(in));
             case REPORT -> replication.receive(from, Report.read(in));
+            case PING -> replication.roundTrips.receive(from, Ping.read(in));
             case ASK -> replication.receive(from, Ask.read(in, topology));
             case PROPOSAL -> replication.reproducer.receive(from, Proposal.read(in));
             case FINDING -> {

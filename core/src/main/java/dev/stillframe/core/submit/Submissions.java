@@ -225,7 +225,7 @@ public final class Submissions {
             probe(submission.group, submission.attempt);
             return false;
         } else if (node.timers().isDue(submission.retryAt) && !excuse(submission)) {
-            node.overdue(leader);
+
             send(submission, submission.attempt, leader);
             probe(submission.group, submission.attempt);
         }

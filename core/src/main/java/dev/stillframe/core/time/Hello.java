@@ -9,7 +9,7 @@ import dev.stillframe.core.wire.Encoder;
  * A starting node's question about the time, or a running peer's answer.
  *
  * @param question what the answer repeats, so that the asker can time the round trip
- * @param clock the answer, or 0 in a question. On a grid the batch's own clock would be a relay's
+ * @param clock the answer, or 0 in a question.
  */
 public record Hello(long question, long clock) implements LinkMessage {
     public static Hello read(Decoder in) {

@@ -10,10 +10,9 @@ public final class Load {
     private static final long WINDOW_MICROS = 100_000;
     private static final long CROWDED_MICROS = 500_000;
     private static final long PACE_MICROS = 500;
-    private static final long GRID_PACE_MICROS = 2_000;
-    private static final long ROUND_MICROS = 3_000;
+
     private static final int MOST_STRAIN = 8;
-    private static final int RELAYING_PERCENT = 45;
+
     private static final int SATURATED_PERCENT = 85;
 
     // Shares of the time for which the thread had work and no core.
@@ -78,29 +77,9 @@ public final class Load {
         return isPaced() ? PACE_MICROS * strain : 0;
     }
 
-    /** The pace on a grid, where a node may be busy with other nodes' messages alone. */
-    public long relayPaceMicros() {
-        return isPaced() || busyPercent > RELAYING_PERCENT ? GRID_PACE_MICROS : 0;
-    }
-
-    /** The time between the turns in which a node that runs many reads advances them, and asks for their rows. */
-    public long roundMicros() {
-        return Math.max(ROUND_MICROS, 2 * paceMicros());
-    }
-
-    /** How long a message may wait for another to the same peer. Between a runner and its pool, one goes in each round. */
-    public long patienceMicros() {
-        return isPaced() ? roundMicros() : 0;
-    }
-
     /** The share of recent time that the replica's thread has worked, or waited for a core to work on. */
     public int busyPercent() {
         return busyPercent;
-    }
-
-    /** The share of a core that the replica's thread has used of late. */
-    public int cpuPercent() {
-        return cpuPercent;
     }
 
     /** Whether its machine has too few cores for all that runs on it. */

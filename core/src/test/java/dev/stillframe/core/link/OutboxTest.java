@@ -18,7 +18,7 @@ class OutboxTest {
     @Test
     void aBatchCarriesTheClockOfTheMomentItLeaves() {
         Settings settings = new Settings(new Topology(1, 1), 0, Limits.DEFAULTS, new byte[32], new byte[32], 1 << 20);
-        Outbox outbox = new Outbox(settings, null, () -> 1, () -> clock, () -> 0, new Counters());
+        Outbox outbox = new Outbox(settings, null, () -> clock, new Counters());
         outbox.send(0, new Hello(1, 0));
         clock = 42;
 
@@ -29,7 +29,7 @@ class OutboxTest {
     @Test
     void aLargeBatchDoesNotWaitForTheEndOfTheTurn() {
         Settings settings = new Settings(new Topology(1, 3), 0, Limits.DEFAULTS, new byte[32], new byte[32], 1 << 20);
-        Outbox outbox = new Outbox(settings, null, () -> 1, () -> clock, () -> 0, new Counters());
+        Outbox outbox = new Outbox(settings, null, () -> clock, new Counters());
 
         outbox.send(0, Tag.FETCHED, new Encoder().raw(new byte[100_000]));
         assertThat(outbox.isOpen(0)).isTrue();

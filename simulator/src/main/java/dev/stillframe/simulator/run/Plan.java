@@ -44,7 +44,10 @@ public record Plan(
                 .with(Limit.BLOCK_INTERVAL_MS, dice.oneOf(1, 5, 5, 5))
                 .with(Limit.CHECKPOINT_BYTES, dice.oneOf(1 << 10, 8 << 10, 64 << 10, 32 << 20));
         if (replicas <= 3 && dice.chance(0.25)) {
-            topology = new Topology(dice.between(3, 7), replicas);
+            // More than 16 groups have several hubs.
+            topology = dice.chance(0.1)
+                    ? new Topology(dice.between(17, 20), 1)
+                    : new Topology(dice.between(3, 7), replicas);
         }
         return new Plan(
                 withReaders(topology, dice.split()),

@@ -143,15 +143,18 @@ public final class SteadyLoad {
     }
 
     public static Report measure(Topology topology, Limits limits, Offer offer, long seed) {
-        SteadyLoad load = new SteadyLoad(topology, limits, seed);
-        load.offer(offer.reads(), () -> load.read(null, load.readMicros));
-        load.offer(offer.updates(), load::update);
-        load.cluster.timeline().runFor(WARM_UP_MICROS);
+        return new SteadyLoad(topology, limits, seed).play(offer);
+    }
+
+    private Report play(Offer offer) {
+        offer(offer.reads(), () -> read(null, readMicros));
+        offer(offer.updates(), this::update);
+        cluster.timeline().runFor(WARM_UP_MICROS);
         if (offer.strike()) {
-            load.strike();
-            load.cluster.timeline().runFor(3 * SECOND_MICROS);
+            strike();
+            cluster.timeline().runFor(3 * SECOND_MICROS);
         }
-        return load.measure();
+        return measure();
     }
 
     /** Clients leave the nodes that are struck. No group loses its majority. */

@@ -71,10 +71,9 @@ class LinkMessageFuzzTest {
         int malformed = 0;
         for (int seed = 0; seed < STOPS; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
-            Limits limits = Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 2_000).with(Limit.MESH_GROUPS, 2);
-            // Four groups are laid out in a grid, which has messages of its own.
-            Stage stage = new Stage(
-                    JAR, new Topology(seed % 2 == 0 ? 2 : 4, 3).withReaders(List.of(4, 5)), limits, 16 << 20, seed);
+            Limits limits = Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 2_000);
+
+            Stage stage = new Stage(JAR, new Topology(2, 3).withReaders(List.of(4, 5)), limits, 16 << 20, seed);
             Map<Tag, ArrayDeque<Sent>> recent = recordWhileBusy(stage, random);
             for (Tag tag : recent.keySet()) {
                 List<Sent> samples = List.copyOf(recent.get(tag));
@@ -172,6 +171,11 @@ class LinkMessageFuzzTest {
                     _ -> {});
             cluster.timeline().runFor(random.nextInt(step < 120 ? 12_000 : 3_000));
         }
+        // A leader that hears its followers late has them time their round trips.
+        cluster.network()
+                .add(LinkFault.lag(
+                        cluster.nodes(_ -> true), Set.of(cluster.awaitLeader(0).node()), 60_000));
+        stage.runFor(300);
         return recent;
     }
 
