@@ -36,7 +36,7 @@ public interface Host {
         return bulkWorker();
     }
 
-    /** For cutting and checking pieces of tables, which a new reader must not wait behind a checkpoint for. */
+    /** For pieces of tables and other nodes' long scans, which must not wait behind a checkpoint. */
     default Worker fillWorker() {
         return bulkWorker();
     }

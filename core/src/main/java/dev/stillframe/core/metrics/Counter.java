@@ -23,6 +23,7 @@ public enum Counter {
     ROWS_SERVED("rows and ranges sent to other nodes"),
 
     FETCHES_RETRIED("fetches sent again to another replica"),
+    FETCHES_SHED("other nodes' fetches that were turned away, or dropped at their deadline, for want of time"),
     FEED_BLOCKS("blocks that were applied to the store"),
     FEED_BYTES_SENT("bytes of blocks sent to nodes that follow this group"),
     FEED_MOVES("times that a group's blocks came to be taken from another replica"),

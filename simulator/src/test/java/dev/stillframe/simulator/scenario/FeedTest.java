@@ -7,10 +7,12 @@ import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.metrics.Counters;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +61,7 @@ class FeedTest {
             Limits.DEFAULTS.with(Limit.SNAPSHOT_WINDOW_MS, WINDOW_MS),
             256 << 20,
             1);
+    private final SplittableRandom random = new SplittableRandom(1);
     private final Machine reader = stage.cluster.machine(READER);
 
     @Test
@@ -71,6 +74,23 @@ class FeedTest {
         assertThat(count(Counter.ROWS_COPIED)).isGreaterThanOrEqualTo(ROWS);
         assertThat(gauge("store_other_tables")).isZero();
         assertThat(count(Counter.FEED_REJECTIONS)).isZero();
+        assertThat(fetchesOfReading(READER, 100)).isZero();
+    }
+
+    @Test
+    void aNodeThatIsNoReaderFollowsAGroupOnlyWhileItReadsItAndCopiesWhatPays() {
+        Machine voter = stage.cluster.machine(1);
+        reader.kill();
+        stage.update(WRITER, "rates.fill", ROWS).result();
+        stage.update(WRITER, "rates.note", 0).result();
+
+        assertThat(fetchesOfReading(voter.node(), 2_000)).isPositive();
+        assertThat(fetchesOfReading(voter.node(), 500)).isZero();
+        assertThat(voter.replica().counters().get(Counter.ROWS_COPIED)).isBetween((long) ROWS, ROWS + 2L);
+
+        stage.runFor(10_000);
+        assertThat(gauge(voter, "feed_groups")).isZero();
+        assertThat(gauge(voter, "store_heap_bytes")).isZero();
     }
 
     @Test
@@ -161,7 +181,26 @@ class FeedTest {
 
         assertThat(gauge("store_other_tables")).isEqualTo(1);
         assertThat(gauge("store_unfilled_bytes")).isZero();
-        assertThat(stage.read(READER, "rates.length", 11_999).outcome()).isEqualTo("500");
+        assertThat(fetchesOfReading(READER, 100)).isZero();
+
+        long fetched = count(Counter.ROWS_FETCHED);
+        for (int read = 0; read < 50; read++) {
+            assertThat(stage.read(READER, "rates.length", 11_999).outcome()).isEqualTo("500");
+        }
+        assertThat(count(Counter.ROWS_FETCHED) - fetched)
+                .as("fetches of a hot row")
+                .isBetween(1L, 3L);
+    }
+
+    /** Reads rows that are seldom the same, and returns how many the node had to fetch. */
+    private long fetchesOfReading(int node, int reads) {
+        Counters counters = stage.cluster.machine(node).replica().counters();
+        long before = counters.get(Counter.ROWS_FETCHED);
+        for (int read = 0; read < reads; read++) {
+            assertThat(stage.read(node, "front.rate", random.nextInt(ROWS)).outcome())
+                    .isEqualTo("1");
+        }
+        return counters.get(Counter.ROWS_FETCHED) - before;
     }
 
     /** Updates and reads for a while, and returns the most by which the reader's store trailed its groups. */
