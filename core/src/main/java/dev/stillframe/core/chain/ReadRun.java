@@ -127,7 +127,7 @@ final class ReadRun extends Run implements Read {
             return haltFor(null, shard.group());
         }
         if (call.lesson != null) {
-            call.lesson.read(shard, type, key, chain.chains.key, row);
+            call.lesson.read(shard, type, chain.chains.key, row);
         }
         int length = row.remaining();
         if (!count(Range.ROW_OVERHEAD_BYTES + length, HeapBytes.of(length))) {
@@ -142,7 +142,10 @@ final class ReadRun extends Run implements Read {
     protected List<? extends Row<?, ?>> scan(TableType table, Range range) {
         long maxBytes = chain.terms.budget().bytes();
         Range affordable = range.affordable(chain.chains.limits.get(Limit.ALLOCATION_BYTES));
-        List<Entry> found = chain.lookups.range(call, affordable, maxBytes);
+        if (call.lesson != null) {
+call.lesson.scanned(shard, table, range);
+}
+List<Entry> found = chain.lookups.range(call, affordable, maxBytes);
         if (found == Lookups.TOO_MANY) {
             moveTo = shard.group();
             return halt();

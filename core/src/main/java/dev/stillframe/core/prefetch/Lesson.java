@@ -3,6 +3,7 @@ package dev.stillframe.core.prefetch;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.catalog.Invocation;
 import dev.stillframe.core.catalog.Shard;
+import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import java.util.ArrayList;
@@ -15,8 +16,8 @@ public final class Lesson {
     private static final int MOST_ROWS = 24;
     private static final int MOST_ROW_BYTES = 4 << 10;
 
-    /** {@code value} is null if the row is absent or large. */
-    record Row(Slot slot, Shard shard, Object key, byte[] keyBytes, byte @Nullable [] value) {}
+    /** A row, or the start of a range. {@code value} is null unless it is a small row that exists. */
+record Row(Slot slot, Shard shard, byte[] key, byte @Nullable [] value) {}
 
     final Invocation call;
     final List<Row> rows = new ArrayList<>();
@@ -28,23 +29,29 @@ public final class Lesson {
     }
 
     /** Hears of a row, perhaps again. {@code value} is empty if there is no such row. */
-    public void read(Shard shard, TableType table, Object key, Encoder keyBytes, Decoder value) {
-        if (rows.size() == MOST_ROWS || shard.placement() != call.shard().placement()) {
-            return;
-        }
-        byte[] bytes = keyBytes.toBytes();
-        int ordinal = 0;
-        for (Row earlier : rows) {
-            if (Arrays.equals(earlier.keyBytes(), bytes)) {
-                return;
-            }
-            ordinal += earlier.slot().table() == table ? 1 : 0;
-        }
+    public void read(Shard shard, TableType table, Encoder key, Decoder value) {
         int length = value.remaining();
         byte[] kept = length == 0 || length > MOST_ROW_BYTES
                 ? null
                 : Arrays.copyOfRange(value.buffer(), value.position(), value.position() + length);
-        rows.add(new Row(new Slot(table, ordinal), shard, key, bytes, kept));
+        add(shard, table, false, key.toBytes(), kept);
+    }
+
+    /** Hears of a scan. One that runs backward begins at no key that a clue could give. */
+    public void scanned(Shard shard, TableType table, Range range) {
+        if (!range.backward()) {
+            add(shard, table, true, range.from(), null);
+        }
+    }
+
+    private void add(Shard shard, TableType table, boolean scans, byte[] key, byte @Nullable [] value) {
+        if (rows.size() == MOST_ROWS
+                || shard.placement() != call.shard().placement()
+                || rows.stream().anyMatch(earlier -> Arrays.equals(earlier.key(), key))) {
+            return;
+        }
+        long ordinal = rows.stream().filter(earlier -> earlier.slot().table() == table).count();
+        rows.add(new Row(new Slot(table, (int) ordinal, scans), shard, key, value));
     }
 
     /** Hears that the call has returned. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Plan {
     static final Plan NONE = new Builder().build();
     static final int NO_CLUE = -1;
+static final int OWN_SHARD = -1;
 
     private static final int MOST_LEVELS = 3;
     private static final int MOST_KEY_CHARS = 200;
@@ -27,11 +28,12 @@ public final class Plan {
      * One row.
      *
      * @param key the clue for each part of its key
-     * @param shard the clue for its shard key, or {@link #NO_CLUE} for the call's own shard or an unsharded service
+     * @param shard the clue for its shard key, or {@link #NO_CLUE}
+     * @param index without that clue, the number of its shard, or {@link #OWN_SHARD} for the call's
      * @param sure whether it is nearly always read
      * @param yields the clues that are fields of this row
      */
-    record Guess(TableType table, int[] key, int shard, boolean sure, int[] yields) {}
+    record Guess(TableType table, int[] key, int shard, int index, boolean sure, int[] yields) {}
 
     final FieldPath[] clues;
     final int[] fromArgument;
@@ -56,7 +58,7 @@ public final class Plan {
     }
 
     static final class Builder {
-        private record Row(Slot slot, int[] key, int shard, boolean sure) {}
+        private record Row(Slot slot, int[] key, int shard, int index, boolean sure) {}
 
         private final List<Clue> clues = new ArrayList<>();
         private final List<Row> rows = new ArrayList<>();
@@ -66,12 +68,11 @@ public final class Plan {
             return levelAfter(clue) < MOST_LEVELS;
         }
 
-        void add(Slot slot, List<Clue> key, @Nullable Clue shard, boolean sure) {
+        void add(Slot slot, List<Clue> key, @Nullable Clue shard, int index, boolean sure) {
             rows.add(new Row(
                     slot,
                     key.stream().mapToInt(this::number).toArray(),
-                    shard == null ? NO_CLUE : number(shard),
-                    sure));
+                    shard == null ? NO_CLUE : number(shard), index, sure));
             levels.put(
                     slot,
                     Stream.concat(key.stream(), Stream.ofNullable(shard))
@@ -88,7 +89,7 @@ public final class Plan {
                     level -> rows.stream()
                             .filter(row -> levels.getOrDefault(row.slot(), 0) == level)
                             .map(row -> new Guess(
-                                    row.slot().table(), row.key(), row.shard(), row.sure(), cluesOf(row.slot())))
+                                    row.slot().table(), row.key(), row.shard(), row.index(), row.sure(), cluesOf(row.slot())))
                             .toArray(Guess[]::new));
             return new Plan(clues.stream().map(Clue::path).toArray(FieldPath[]::new), cluesOf(null), guesses);
         }

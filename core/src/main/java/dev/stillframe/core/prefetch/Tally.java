@@ -5,11 +5,15 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.catalog.Invocation;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.FieldPath;
+import dev.stillframe.core.wire.Decoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +31,8 @@ final class Tally {
         final List<FieldPath> parts;
         final List<Map<Clue, Integer>> byPart = new ArrayList<>();
         final Map<Clue, Integer> forShard = new LinkedHashMap<>();
-        int forOwnShard;
+        final Map<Integer, Integer> forIndex = new TreeMap<>();
+int forOwnShard;
 
         Votes(TableType table) {
             parts = FieldPath.in(table.key());
@@ -62,33 +67,56 @@ final class Tally {
     /** A guess for each row whose whole key and shard follow from the argument, and from the rows guessed before it. */
     Plan plan() {
         Plan.Builder plan = new Plan.Builder();
-        votes.forEach((slot, cast) -> {
-            List<Clue> key = new ArrayList<>();
-            int right = cast.parts.isEmpty() ? 0 : lessons;
-            for (Map<Clue, Integer> part : cast.byPart) {
-                Clue best = best(part, plan);
-                right = best == null ? 0 : Math.min(right, part.getOrDefault(best, 0));
-                key.addAll(Stream.ofNullable(best).toList());
-            }
-            Clue shard = best(cast.forShard, plan);
-            int byShardKey = shard == null ? 0 : cast.forShard.getOrDefault(shard, 0);
-            if (slot.table().service().isSharded()) {
-                right = Math.min(right, Math.max(byShardKey, cast.forOwnShard));
-            }
-            if (100 * right >= LIKELY_PERCENT * lessons) {
-                plan.add(
-                        slot, key, byShardKey > cast.forOwnShard ? shard : null, 100 * right >= SURE_PERCENT * lessons);
-            }
-        });
+        votes.forEach((slot, cast) -> guess(slot, cast, plan));
         return plan.build();
+    }
+
+    private void guess(Slot slot, Votes cast, Plan.Builder plan) {
+        List<Clue> key = new ArrayList<>();
+        int right = lessons;
+        for (Map<Clue, Integer> part : cast.byPart) {
+            Clue best = best(part, plan::canFollow);
+            if (best == null || !isOften(part.getOrDefault(best, 0), LIKELY_PERCENT)) {
+                break;
+            }
+            right = Math.min(right, part.getOrDefault(best, 0));
+            key.add(best);
+        }
+        // The leading parts of a scan's first key lead near enough to it.
+        if (key.isEmpty() || (key.size() < cast.parts.size() && !slot.scans())) {
+            return;
+        }
+        Clue shardKey = best(cast.forShard, plan::canFollow);
+        int index = Objects.requireNonNull(best(cast.forIndex, _ -> true));
+        int byKey = shardKey == null ? 0 : cast.forShard.getOrDefault(shardKey, 0);
+        int byIndex = cast.forIndex.getOrDefault(index, 0);
+        int byPlace = Math.max(byIndex, cast.forOwnShard);
+        right = Math.min(right, Math.max(byKey, byPlace));
+        if (isOften(right, LIKELY_PERCENT)) {
+            plan.add(
+                    slot,
+                    key,
+                    byKey >= byPlace ? shardKey : null,
+                    cast.forOwnShard >= byIndex ? Plan.OWN_SHARD : index,
+                    isOften(right, SURE_PERCENT) && !slot.scans());
+        }
+    }
+
+    private boolean isOften(int times, int percent) {
+        return 100 * times >= percent * lessons;
     }
 
     private static void vote(Votes cast, Lesson.Row row, Map<Clue, Object> known, Invocation call) {
         ServiceType service = row.slot().table().service();
         cast.forOwnShard += row.shard() == call.shard() ? 1 : 0;
+        cast.forIndex.merge(row.shard().index(), 1, Integer::sum);
+        List<Object> parts = new ArrayList<>();
+        for (Decoder key = new Decoder(row.key(), Long.BYTES, row.key().length - Long.BYTES); key.remaining() > 0 && parts.size() < cast.parts.size(); ) {
+            parts.add(cast.parts.get(parts.size()).leaf().read(key));
+        }
         known.forEach((clue, value) -> {
-            for (int part = 0; part < cast.parts.size(); part++) {
-                if (value.equals(cast.parts.get(part).follow(row.key()))) {
+            for (int part = 0; part < parts.size(); part++) {
+                if (value.equals(parts.get(part))) {
                     cast.byPart.get(part).merge(clue, 1, Integer::sum);
                 }
             }
@@ -99,11 +127,11 @@ final class Tally {
         });
     }
 
-    private static @Nullable Clue best(Map<Clue, Integer> cast, Plan.Builder plan) {
-        Clue best = null;
+    private static <T> @Nullable T best(Map<T, Integer> cast, Predicate<T> usable) {
+        T best = null;
         int most = 0;
-        for (Map.Entry<Clue, Integer> each : cast.entrySet()) {
-            if (each.getValue() > most && plan.canFollow(each.getKey())) {
+        for (Map.Entry<T, Integer> each : cast.entrySet()) {
+            if (each.getValue() > most && usable.test(each.getKey())) {
                 best = each.getKey();
                 most = each.getValue();
             }
