@@ -15,9 +15,9 @@ import dev.stillframe.core.run.Budget;
 import dev.stillframe.core.run.Logged;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,10 +157,14 @@ public final class Chain {
         return spent.subReads();
     }
 
-    /** Adds the groups that its calls have entered. Returns false if one has moved, and so may be in any. */
-    public boolean addEnteredGroups(BitSet entered) {
-        groups.entered().forEach(entered::set);
-        return !groups.hasCallsAway();
+    /** The groups that its calls have entered on this node. */
+    public IntStream enteredGroups() {
+        return groups.entered();
+    }
+
+    /** Whether a call has moved to another node, where it may enter any group. */
+    public boolean hasCallsAway() {
+        return groups.hasCallsAway();
     }
 
     /** Every key and range that the calls of a proving chain read, wherever they ran. */

@@ -143,9 +143,9 @@ final class ReadRun extends Run implements Read {
         long maxBytes = chain.terms.budget().bytes();
         Range affordable = range.affordable(chain.chains.limits.get(Limit.ALLOCATION_BYTES));
         if (call.lesson != null) {
-call.lesson.scanned(shard, table, range);
-}
-List<Entry> found = chain.lookups.range(call, affordable, maxBytes);
+            call.lesson.scanned(shard, table, range);
+        }
+        List<Entry> found = chain.lookups.range(call, affordable, maxBytes);
         if (found == Lookups.TOO_MANY) {
             moveTo = shard.group();
             return halt();

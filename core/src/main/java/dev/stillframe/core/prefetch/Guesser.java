@@ -141,7 +141,9 @@ public final class Guesser {
             Plan plan, Plan.Guess guess, Shard own, @Nullable Object[] values, int base) {
         ServiceType service = guess.table().service();
         if (guess.shard() == Plan.NO_CLUE) {
-            return guess.index() == Plan.OWN_SHARD ? own : own.placement().shardsOf(service).get(guess.index());
+            return guess.index() == Plan.OWN_SHARD
+                    ? own
+                    : own.placement().shardsOf(service).get(guess.index());
         }
         Object shardKey = values[base + guess.shard()];
         return shardKey == null || !Plan.fitsInKey(shardKey)

@@ -17,7 +17,7 @@ public final class Lesson {
     private static final int MOST_ROW_BYTES = 4 << 10;
 
     /** A row, or the start of a range. {@code value} is null unless it is a small row that exists. */
-record Row(Slot slot, Shard shard, byte[] key, byte @Nullable [] value) {}
+    record Row(Slot slot, Shard shard, byte[] key, byte @Nullable [] value) {}
 
     final Invocation call;
     final List<Row> rows = new ArrayList<>();
@@ -50,7 +50,8 @@ record Row(Slot slot, Shard shard, byte[] key, byte @Nullable [] value) {}
                 || rows.stream().anyMatch(earlier -> Arrays.equals(earlier.key(), key))) {
             return;
         }
-        long ordinal = rows.stream().filter(earlier -> earlier.slot().table() == table).count();
+        long ordinal =
+                rows.stream().filter(earlier -> earlier.slot().table() == table).count();
         rows.add(new Row(new Slot(table, (int) ordinal, scans), shard, key, value));
     }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Plan {
     static final Plan NONE = new Builder().build();
     static final int NO_CLUE = -1;
-static final int OWN_SHARD = -1;
+    static final int OWN_SHARD = -1;
 
     private static final int MOST_LEVELS = 3;
     private static final int MOST_KEY_CHARS = 200;
@@ -72,7 +72,9 @@ static final int OWN_SHARD = -1;
             rows.add(new Row(
                     slot,
                     key.stream().mapToInt(this::number).toArray(),
-                    shard == null ? NO_CLUE : number(shard), index, sure));
+                    shard == null ? NO_CLUE : number(shard),
+                    index,
+                    sure));
             levels.put(
                     slot,
                     Stream.concat(key.stream(), Stream.ofNullable(shard))
@@ -89,7 +91,12 @@ static final int OWN_SHARD = -1;
                     level -> rows.stream()
                             .filter(row -> levels.getOrDefault(row.slot(), 0) == level)
                             .map(row -> new Guess(
-                                    row.slot().table(), row.key(), row.shard(), row.index(), row.sure(), cluesOf(row.slot())))
+                                    row.slot().table(),
+                                    row.key(),
+                                    row.shard(),
+                                    row.index(),
+                                    row.sure(),
+                                    cluesOf(row.slot())))
                             .toArray(Guess[]::new));
             return new Plan(clues.stream().map(Clue::path).toArray(FieldPath[]::new), cluesOf(null), guesses);
         }

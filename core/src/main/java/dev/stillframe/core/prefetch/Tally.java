@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts, over some lessons, how often each clue was equal to each part of each row's key. */
@@ -32,7 +31,7 @@ final class Tally {
         final List<Map<Clue, Integer>> byPart = new ArrayList<>();
         final Map<Clue, Integer> forShard = new LinkedHashMap<>();
         final Map<Integer, Integer> forIndex = new TreeMap<>();
-int forOwnShard;
+        int forOwnShard;
 
         Votes(TableType table) {
             parts = FieldPath.in(table.key());
@@ -111,7 +110,8 @@ int forOwnShard;
         cast.forOwnShard += row.shard() == call.shard() ? 1 : 0;
         cast.forIndex.merge(row.shard().index(), 1, Integer::sum);
         List<Object> parts = new ArrayList<>();
-        for (Decoder key = new Decoder(row.key(), Long.BYTES, row.key().length - Long.BYTES); key.remaining() > 0 && parts.size() < cast.parts.size(); ) {
+        for (Decoder key = new Decoder(row.key(), Long.BYTES, row.key().length - Long.BYTES);
+                key.remaining() > 0 && parts.size() < cast.parts.size(); ) {
             parts.add(cast.parts.get(parts.size()).leaf().read(key));
         }
         known.forEach((clue, value) -> {

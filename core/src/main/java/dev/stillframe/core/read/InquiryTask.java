@@ -116,12 +116,13 @@ final class InquiryTask extends Task {
 
     private void publishGroups() {
         BitSet groups = new BitSet();
-        entered = waiting().allMatch(chain -> chain.addEnteredGroups(groups)) ? groups : null;
+        waiting().flatMapToInt(Chain::enteredGroups).forEach(groups::set);
+        entered = waiting().anyMatch(Chain::hasCallsAway) ? null : groups;
     }
 
     @Override
     void review() {
-        if (isGuest() && waiting().anyMatch(chain -> chain.trouble() != null)) {
+        if (isGuest() && waiting().anyMatch(this::isStuck)) {
             end(new Outcome.Declined());
         }
     }

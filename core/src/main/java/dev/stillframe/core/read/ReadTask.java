@@ -258,8 +258,7 @@ final class ReadTask extends Task {
 
     @Override
     void review() {
-        boolean stuck = state == State.RUNNING ? chain().trouble() != null : state == State.AWAITING_FRAME && !fresh;
-        if (stuck) {
+        if (state == State.AWAITING_FRAME || (state == State.RUNNING && isStuck(chain()))) {
             lookElsewhere();
         }
     }

@@ -1,6 +1,7 @@
 package dev.stillframe.core.read;
 
 import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.chain.Chain;
 import dev.stillframe.core.chain.Extras;
 import dev.stillframe.core.metrics.Counter;
 import java.util.function.Consumer;
@@ -94,6 +95,15 @@ abstract sealed class Task permits ReadTask, InquiryTask {
 
     final long mostEffort() {
         return lane.isSlow() ? Extras.ANY_EFFORT : SHORT_EFFORT;
+    }
+
+    /**
+     * Whether another node might get a chain that waits here any further. A peer must have its work back in time to do it,
+     * whatever is wrong here. The exception is a call that has moved, which may be long wherever it is sent from.
+     */
+    final boolean isStuck(Chain chain) {
+        boolean late = lane.now() - arrivedAt > (deadlineAt - arrivedAt) / 4;
+        return chain.trouble() != null || (sender == Sender.PEER && late && !chain.hasCallsAway());
     }
 
     /** Has a slow lane do the work from its start, so that short reads need not wait behind it. That lane keeps the deadline. */

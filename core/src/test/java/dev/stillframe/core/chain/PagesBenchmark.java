@@ -110,7 +110,9 @@ final class PagesBenchmark {
 
     /** Skewed, it follows Zipf's law with an exponent of 1, and the popular ids are scattered. */
     private static long draw(SplittableRandom random, int count, boolean skewed) {
-        return skewed ? Math.round(Math.pow(count, random.nextDouble())) * 2_654_435_761L % count : random.nextInt(count);
+        return skewed
+                ? Math.round(Math.pow(count, random.nextDouble())) * 2_654_435_761L % count
+                : random.nextInt(count);
     }
 
     private static Request request(String page, String fields) {
