@@ -1,8 +1,6 @@
 package dev.stillframe.cli;
 
 import dev.stillframe.cluster.ClusterFolder;
-import dev.stillframe.cluster.ClusterPlan;
-import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
@@ -128,7 +126,7 @@ final class DrillCommand implements Callable<Integer> {
                         names.isEmpty()
                                 ? List.of(Scenario.values())
                                 : names.stream().map(this::scenario).toList());
-        ClusterFolder folder = ClusterPlan.loopback(groups, replicas, FreePorts.find(2 * groups * replicas))
+        ClusterFolder folder = Drill.plan(groups, replicas)
                 .withLimits(Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, CHECKPOINT_BYTES))
                 .create(Files.createTempDirectory("stillframe-drill"));
         narrate("the cluster is in " + folder.path() + ", which is kept unless the drill passes");

@@ -47,6 +47,11 @@ public record ClusterConfig(
         return members(topology.nodesOf(group));
     }
 
+    /** Every group's replicas. */
+    public List<Member> voters() {
+        return members(topology.nodeNumbers().stream().filter(topology::isVoter).toList());
+    }
+
     public List<Member> readers() {
         return members(topology.readers());
     }

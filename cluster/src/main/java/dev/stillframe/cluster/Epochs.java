@@ -116,10 +116,8 @@ final class Epochs implements AutoCloseable {
     }
 
     private byte[] founding() {
-        List<Member> voters = config().members().stream()
-                .filter(member -> topology().isVoter(member.node()))
-                .toList();
-        return admin.founding(admin.anyReady(voters).node());
+
+        return admin.founding(admin.anyReady(config().voters()).node());
     }
 
     /**

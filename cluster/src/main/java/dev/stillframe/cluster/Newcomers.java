@@ -66,8 +66,7 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort) {
         }
         return !given.isEmpty()
                 ? given
-                : config.members().stream()
-                        .filter(member -> config.topology().isVoter(member.node()))
+                : config.voters().stream()
                         .map(member -> new Address(member.host(), member.site()))
                         .distinct()
                         .toList();

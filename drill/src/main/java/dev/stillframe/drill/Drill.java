@@ -5,11 +5,14 @@ import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.ClusterPlan;
+import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.Installation;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.ReaderChoice;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.history.History;
@@ -74,6 +77,14 @@ public final class Drill implements AutoCloseable {
         logs = new LogWatch(config, admin, workload::owns);
         expectations = new Expectations(setup);
         termsBefore = terms();
+    }
+
+    /** A cluster on this machine with readers of both kinds. */
+    public static ClusterPlan plan(int groups, int replicas) {
+        List<String> loopback = List.of("127.0.0.1");
+        Topology topology = ReaderChoice.addFollowers(ClusterPlan.shape(groups, replicas), 2, _ -> loopback);
+        return new ClusterPlan(topology, FreePorts.find(2 * (topology.nodes() + 1)), loopback, false, Limits.DEFAULTS)
+                .withReaderHosts(loopback);
     }
 
     /** Plays a script of faults on a cluster whose nodes allow them. */
@@ -153,7 +164,7 @@ public final class Drill implements AutoCloseable {
         load.audit();
         circumstances.addAll(new Impairments(config.topology()).calms(new Span(fromMicros, Time.nowMicros())));
         long newestFrame = newestFrame();
-        for (Member member : config.members()) {
+        for (Member member : config.voters()) {
             Time.await(
                     member.id() + "'s log to catch up", options.patience(), () -> logs.hasPassed(member, newestFrame));
         }

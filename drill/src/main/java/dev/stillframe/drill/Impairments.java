@@ -11,7 +11,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** When each node was out of order, and from that, which calls the cluster owed an answer. Thread-safe. */
 final class Impairments {
@@ -35,18 +34,15 @@ final class Impairments {
     /** Each group's calm spells, whatever befell the others, and those of all groups with a majority together. */
     List<Circumstance> calms(Span run) {
         List<Circumstance> calms = new ArrayList<>(calms(run, _ -> true));
-        for (int group = 0; group < topology.groups(); group++) {
-            int only = group;
-            calms.addAll(calms(run, node -> topology.groupOf(node) == only));
+        for (int group : topology.groupNumbers()) {
+            calms.addAll(calms(run, node -> topology.groupOf(node) == group));
         }
         return calms;
     }
 
     private List<Circumstance> calms(Span run, IntPredicate concerned) {
-        Set<Integer> sound = IntStream.range(0, topology.nodes())
-                .filter(concerned)
-                .boxed()
-                .collect(Collectors.toCollection(HashSet::new));
+        Set<Integer> sound =
+                topology.nodeNumbers().stream().filter(concerned::test).collect(Collectors.toCollection(HashSet::new));
         List<Circumstance> calms = new ArrayList<>();
         long fromMicros = run.fromMicros();
         for (Change change : changes) {
@@ -67,7 +63,9 @@ final class Impairments {
         Set<String> groups = new TreeSet<>();
         Set<String> nodes = new TreeSet<>();
         sound.stream().collect(Collectors.groupingBy(topology::groupOf)).forEach((group, replicas) -> {
-            if (replicas.size() >= topology.majority()) {
+            if (group == Topology.NO_GROUP) {
+                replicas.forEach(node -> nodes.add(topology.nodeName(node)));
+            } else if (replicas.size() >= topology.majority()) {
                 groups.add(Topology.groupName(group));
                 replicas.forEach(node -> nodes.add(topology.nodeName(node)));
             }

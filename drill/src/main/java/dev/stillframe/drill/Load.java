@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,14 +123,17 @@ final class Load {
     }
 
     /**
-     * Overlapping reads of every group, which a node hands to a runner. They all start in one cell, since a node learns
-     * for each method whether its reads are wide.
+     * Overlapping reads of every group, which all start in one cell.
      */
     private void burst(Member member) {
-        String home = cellsOf(config.topology().groupOf(member.node())).getFirst();
+        String home = Stream.concat(cellsOf(config.topology().groupOf(member.node())).stream(), cells.stream())
+                .findFirst()
+                .orElseThrow();
         for (int i = 0; i < BURST_READS; i++) {
-            List<String> others = IntStream.range(0, config.topology().groups())
-                    .mapToObj(group -> pick(cellsOf(group)))
+            List<String> others = config.topology().groupNumbers().stream()
+                    .map(this::cellsOf)
+                    .filter(some -> !some.isEmpty())
+                    .map(this::pick)
                     .filter(cell -> !cell.equals(home))
                     .toList();
             spawn(() ->

@@ -43,7 +43,7 @@ final class LogWatch implements AutoCloseable {
     LogWatch(ClusterConfig config, AdminClient admin, Predicate<Entry> ofThisRun) {
         this.admin = admin;
         this.ofThisRun = ofThisRun;
-        followers = config.members().stream()
+        followers = config.voters().stream()
                 .map(member -> Thread.ofVirtual()
                         .unstarted(() -> follow(
                                 member, Topology.groupName(config.topology().groupOf(member.node())))))

@@ -30,6 +30,7 @@ final class ClusterExtension implements ParameterResolver, AfterEachCallback {
             cluster = TestCluster.builder(shape.value())
                     .groups(shape.groups())
                     .replicas(shape.replicas())
+                    .readers(shape.readers())
                     .seed(test.getUniqueId().hashCode())
                     .start();
             test.getStore(NAMESPACE).put(TestCluster.class, cluster);

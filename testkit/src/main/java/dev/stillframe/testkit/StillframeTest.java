@@ -24,4 +24,7 @@ public @interface StillframeTest {
     int groups() default TestCluster.GROUPS;
 
     int replicas() default TestCluster.REPLICAS;
+
+    /** Followers take the role, and any more have no vote. */
+    int readers() default 0;
 }

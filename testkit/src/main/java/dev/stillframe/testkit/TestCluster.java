@@ -5,6 +5,7 @@ import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.ReaderChoice;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
@@ -104,6 +105,13 @@ public final class TestCluster extends TestClient {
         return groups;
     }
 
+    /** Readers of both kinds. */
+    public List<TestNode> readers() {
+        return cluster.topology().readers().stream()
+                .map(node -> new TestNode(cluster, cluster.machine(node)))
+                .toList();
+    }
+
     /** The group of a service, or of a shard such as {@code cart-2}. */
     public TestGroup groupOf(String service) {
         Map<String, Integer> placed = cluster.machines().stream()
@@ -158,12 +166,14 @@ public final class TestCluster extends TestClient {
         }
     }
 
-    /** By default, three groups of three with the cluster file's default limits. */
+    /** By default, three groups of three with no readers, and the cluster file's default limits. */
     public static final class Builder {
         private final byte[] jar;
         private Topology topology = new Topology(GROUPS, REPLICAS);
         private Limits limits = Limits.DEFAULTS;
         private long seed;
+        private int readers;
+        private int readersApart;
 
         private Builder(byte[] jar) {
             this.jar = jar;
@@ -176,6 +186,18 @@ public final class TestCluster extends TestClient {
 
         public Builder replicas(int count) {
             topology = new Topology(topology.groups(), positive(count));
+            return this;
+        }
+
+        /** Makes readers of so many followers, as a real cluster does. Other nodes then pass most reads to them. */
+        public Builder readers(int count) {
+            readers = count;
+            return this;
+        }
+
+        /** Adds readers with no vote. */
+        public Builder readersApart(int count) {
+            readersApart = count;
             return this;
         }
 
@@ -197,7 +219,13 @@ public final class TestCluster extends TestClient {
 
         /** Throws {@link CallFailed} with the reasons if the application is refused. */
         public TestCluster start() {
-            var started = new TestCluster(new SimulatedCluster(topology, limits, HEAP_BYTES, seed), seed);
+            if (readers < 0 || readersApart < 0) {
+                throw new IllegalArgumentException("the number of readers cannot be negative");
+            }
+            Topology voters = ReaderChoice.addFollowers(topology, readers, node -> node);
+            Topology whole = voters.withReadersApart(
+                    readersApart + readers - voters.readers().size());
+            var started = new TestCluster(new SimulatedCluster(whole, limits, HEAP_BYTES, seed), seed);
             started.heal();
             started.deploy(jar);
             started.cluster.await("every node to have the application", started::isDeployedEverywhere);

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** One replica, and what can go wrong with it. {@link TestCluster#heal} undoes all of it. */
+/** One node, and what can go wrong with it. {@link TestCluster#heal} undoes all of it. */
 public final class TestNode {
     private final SimulatedCluster cluster;
     private final Machine machine;

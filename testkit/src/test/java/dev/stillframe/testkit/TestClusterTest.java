@@ -32,6 +32,19 @@ class TestClusterTest {
     }
 
     @Test
+    @StillframeTest(value = Bank.class, groups = 2, replicas = 2, readers = 3)
+    void readersOfBothKindsTakeCallsAndNoneIsNeeded(TestCluster cluster) {
+        assertThat(cluster.readers()).map(TestNode::name).containsExactly("g0-r1", "g1-r0", "reader-0");
+        TestNode apart = cluster.readers().getLast();
+        cluster.via(apart).update(Accounts::deposit, new Deposit("ann", 7));
+        assertThat(cluster.via(apart).read(Accounts::postings, "ann")).containsExactly(7L);
+
+        apart.crash();
+
+        assertThat(cluster.read(Accounts::postings, "ann")).containsExactly(7L);
+    }
+
+    @Test
     void aLambdaIsNotAMethod(TestCluster cluster) {
         assertThatThrownBy(() -> cluster.read((Read cx, String owner) -> 1, "ann"))
                 .hasMessageContaining("a reference to a service's method");

@@ -159,6 +159,16 @@ class PlantedBugsTest {
                     "if (receipt != null)",
                     "if (receipt != null && key != null)"),
             new PlantedBug(
+                    "A replica with no vote counts toward a majority",
+                    "consensus/Quorum.java",
+                    "if (replica >= replicas)",
+                    "if (replica < 0)"),
+            new PlantedBug(
+                    "Two votes come or go in one epoch",
+                    "cluster/NextEpoch.java",
+                    "next.voting += Integer.signum(wanted - now.voting());",
+                    "next.voting = wanted;"),
+            new PlantedBug(
                     "A deposed leader denies what it proposed",
                     "propose/Replies.java",
                     "&& !mayHaveProposed(forward.attempt())",

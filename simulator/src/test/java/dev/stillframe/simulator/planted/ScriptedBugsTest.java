@@ -30,6 +30,38 @@ class ScriptedBugsTest {
     private static final List<Case> CASES = List.of(
             new Case(
                     new PlantedBug(
+                            "A replica with no vote counts toward a majority",
+                            "consensus/Quorum.java",
+                            "if (replica >= replicas)",
+                            "if (replica < 0)"),
+                    "ResizingTest",
+                    "replicasThatDoNotVoteYetMakeNoMajority"),
+            new Case(
+                    new PlantedBug(
+                            "An epoch is settled as soon as the leader has it",
+                            "consensus/Leadership.java",
+                            "member.commitIndex >= markIndex && !waived",
+                            "!waived"),
+                    "ResizingTest",
+                    "anEpochIsNotSettledUntilItsOwnMajorityHasIt"),
+            new Case(
+                    new PlantedBug(
+                            "Two votes come or go in one epoch",
+                            "cluster/NextEpoch.java",
+                            "next.voting += Integer.signum(wanted - now.voting());",
+                            "next.voting = wanted;"),
+                    "ResizingTest",
+                    "replicasThatMissAnEpochCannotLeadBesideThoseThatHaveIt"),
+            new Case(
+                    new PlantedBug(
+                            "A reader keeps the lead",
+                            "consensus/Handover.java",
+                            "boolean suits = member.isReader(member.self)",
+                            "boolean suits = member.self < 0"),
+                    "ResizingTest",
+                    "aReaderLeadsOnlyWhileNoOtherReplicaCan"),
+            new Case(
+                    new PlantedBug(
                             "A failed message is not kept",
                             "message/FailedMessages.java",
                             "state.put(failed.key(), row);",

@@ -1,0 +1,96 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.NextEpoch;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Who leads and who counts, while a group changes its size or its readers. */
+class ResizingTest {
+    private static final long WHILE_MICROS = 3_000_000;
+
+    private SimulatedCluster cluster = SimulatedCluster.start(new Topology(1, 3), Limits.DEFAULTS, 1);
+
+    @Test
+    void replicasThatDoNotVoteYetMakeNoMajority() {
+        settle(NextEpoch.resize(cluster.topology(), 5));
+        long height = cluster.machine(0).replica().status().height();
+
+        cluster.isolate(node -> node == 1 || node == 2);
+        cluster.timeline().runFor(WHILE_MICROS);
+
+        assertThat(List.of(0, 3, 4)).map(this::role).doesNotContain("leader");
+        assertThat(cluster.machine(0).replica().status().height()).isLessThanOrEqualTo(height + 1);
+    }
+
+    @Test
+    void anEpochIsNotSettledUntilItsOwnMajorityHasIt() {
+        settle(NextEpoch.resize(cluster.topology(), 5));
+        cluster.isolate(node -> node == 2 || node == 3);
+
+        announce(NextEpoch.resize(cluster.topology(), 5));
+        cluster.timeline().runFor(50_000);
+
+        assertThat(cluster.machine(0).epoch()).isEqualTo(2);
+        assertThat(role(0)).isEqualTo("leader");
+        assertThat(cluster.machine(0).replica().footing().settledEpoch()).isLessThan(2);
+    }
+
+    @Test
+    void replicasThatMissAnEpochCannotLeadBesideThoseThatHaveIt() {
+        cluster = SimulatedCluster.start(new Topology(1, 5), Limits.DEFAULTS, 1);
+        cluster.isolate(node -> node < 2);
+
+        announce(NextEpoch.resize(cluster.topology(), 3));
+        cluster.timeline().runFor(WHILE_MICROS);
+
+        assertThat(cluster.machine(2).epoch()).isZero();
+        assertThat(List.of(0, 1, 2, 3, 4)).map(this::role).containsOnlyOnce("leader");
+    }
+
+    @Test
+    void aLeaderThatLosesItsVoteHandsOverAndThenLeaves() {
+        cluster = SimulatedCluster.start(new Topology(1, 3).withReaders(List.of(0, 1)), Limits.DEFAULTS, 1);
+        assertThat(role(2)).isEqualTo("leader");
+
+        while (!NextEpoch.hasSize(cluster.topology(), 1)) {
+            settle(NextEpoch.resize(cluster.topology(), 1));
+        }
+
+        assertThat(role(0)).isEqualTo("leader");
+    }
+
+    @Test
+    void aReaderLeadsOnlyWhileNoOtherReplicaCan() {
+        cluster = SimulatedCluster.start(new Topology(1, 5).withReaders(List.of(1, 2, 3)), Limits.DEFAULTS, 1);
+        cluster.machine(4).kill();
+        cluster.machine(0).kill();
+        assertThat(cluster.awaitLeader(0).settings().isReader()).isTrue();
+
+        cluster.machine(4).start();
+
+        cluster.await("the replica that is no reader to lead", () -> role(4).equals("leader"));
+    }
+
+    private String role(int node) {
+        return cluster.machine(node).replica().status().role();
+    }
+
+    private void announce(Topology next) {
+        cluster.begin(next).forEach(Machine::start);
+        cluster.machine(0).hear(next);
+    }
+
+    private void settle(Topology next) {
+        announce(next);
+        cluster.await(
+                "the epoch to settle",
+                () -> cluster.awaitLeader(0).replica().footing().settledEpoch() == next.epoch());
+        cluster.awaitReady();
+    }
+}
