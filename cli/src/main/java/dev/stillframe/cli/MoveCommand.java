@@ -1,12 +1,8 @@
 package dev.stillframe.cli;
 
 import dev.stillframe.cluster.AdminClient;
-import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.ShardMover;
-import dev.stillframe.core.cluster.Topology;
-import java.util.List;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -29,12 +25,7 @@ final class MoveCommand implements Runnable {
     @Override
     public void run() {
         ClusterFolder folder = cluster.open();
-        List<Integer> groups = folder.config().topology().groupNumbers();
-        int to = groups.stream()
-                .filter(number -> Topology.groupName(number).equals(group))
-                .findFirst()
-                .orElseThrow(() -> new ClusterException("there is no group " + group + ", only "
-                        + groups.stream().map(Topology::groupName).collect(Collectors.joining(", "))));
+        int to = folder.config().group(group);
         try (var admin = new AdminClient(folder)) {
             new ShardMover(folder.config(), admin, System.err::println).move(shard, to);
         }

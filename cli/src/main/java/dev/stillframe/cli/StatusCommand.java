@@ -2,12 +2,19 @@ package dev.stillframe.cli;
 
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.NodeStatus;
+import dev.stillframe.cluster.ShardLoad;
+import dev.stillframe.core.cluster.Topology;
+import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Shows groups, leaders, lag and placement, and explains what is stuck.")
 final class StatusCommand implements Runnable {
+    private static final Duration SAMPLE = Duration.ofMillis(500);
+
     @Mixin
     ClusterOption cluster = new ClusterOption();
 
@@ -18,8 +25,21 @@ final class StatusCommand implements Runnable {
     public void run() {
         ClusterFolder folder = cluster.open();
         try (var admin = new AdminClient(folder)) {
-            var report = new StatusReport(folder.config(), admin.status());
+            List<NodeStatus> nodes = admin.status();
+            var report = new StatusReport(folder.config(), nodes);
             System.out.println(json ? report.json().toPrettyString() : report.text());
+            if (!json) {
+                showShards(folder.config().topology(), ShardLoad.measure(folder.config(), admin, nodes, SAMPLE));
+            }
+        }
+    }
+
+    private static void showShards(Topology topology, List<ShardLoad> shards) {
+        List<ShardLoad> foremost = ShardTable.foremost(shards);
+        if (!foremost.isEmpty()) {
+            System.out.println("\nThe hottest and largest shards. `stillframe balance` lists all"
+                    + (topology.groupNumbers().size() > 1 ? ", and plans moves that even out the groups.\n" : ".\n")
+                    + ShardTable.of(foremost));
         }
     }
 }

@@ -89,7 +89,10 @@ public final class Growth implements AutoCloseable {
                     .flatMap(node -> node.shardsOf(group).stream())
                     .distinct()
                     .toList();
-            require(shards.isEmpty(), name + " holds " + Watch.some(shards) + ". Move them to other groups first");
+            require(
+                    shards.isEmpty(),
+                    name + " holds " + Watch.some(shards) + ". Move them first, with `stillframe balance --empty "
+                            + name + " --apply`");
             return NextEpoch.removeGroup(topology(), group);
         });
     }

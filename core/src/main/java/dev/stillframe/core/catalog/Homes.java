@@ -15,7 +15,7 @@ import java.util.TreeMap;
 public record Homes(SortedMap<String, Home> moved) {
     public static final Homes NONE = new Homes(new TreeMap<>());
 
-    /** @param epoch how often the shard has moved */
+    /** @param epoch rises with each move of the shard */
     public record Home(int group, long epoch) {}
 
     public static Homes read(Decoder in) {

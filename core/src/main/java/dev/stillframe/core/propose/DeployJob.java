@@ -4,10 +4,12 @@ import dev.stillframe.core.block.Item;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.catalog.Homes;
 import dev.stillframe.core.catalog.Jars;
 import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.catalog.Placement;
 import dev.stillframe.core.catalog.Release;
+import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.state.Rows;
 import java.util.List;
@@ -96,6 +98,26 @@ final class DeployJob implements Job {
                 leading.ledger().tip().state(), cut.run().catalog().placementOf(release.application()), placement);
     }
 
+    /** A new shard whose turn falls on a group that has been removed goes to the lowest that is left. */
+    private void rehome(Cut cut, Placement placement, Leftovers leftovers) {
+        Topology topology = leading.node().topology();
+        Homes known = Homes.of(cut.run().state());
+        Homes homes = known;
+        for (Shard shard : placement.shards().toList()) {
+            boolean isNew = cut.run().catalog().service(shard.service().name()) == null
+                    && leftovers.serviceOf(shard.name()) == null;
+            if (isNew && !topology.hasGroup(homes.groupOf(shard.name(), shard.firstGroup()))) {
+                homes = homes.with(
+                        shard.name(),
+                        new Homes.Home(
+                                topology.groupNumbers().getFirst(), homes.epochOf(shard.name()) + topology.epoch()));
+            }
+        }
+        if (!homes.equals(known)) {
+            cut.add(new Item.Place(homes));
+        }
+    }
+
     private void activate(Cut cut, Placement placement) {
         Rows state = cut.run().state();
         Leftovers before = Leftovers.of(state);
@@ -103,6 +125,7 @@ final class DeployJob implements Job {
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));
         }
+        rehome(cut, placement, before);
         cut.add(new Item.Retire(release));
         cut.add(new Item.Activate(release));
     }

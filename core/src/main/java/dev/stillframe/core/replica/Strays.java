@@ -3,6 +3,7 @@ package dev.stillframe.core.replica;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.ledger.StateKeys;
+import dev.stillframe.core.move.Move;
 import dev.stillframe.core.state.Rows;
 import java.util.List;
 
@@ -12,7 +13,8 @@ final class Strays {
 
     static List<String> shards(Catalog catalog, Rows state, int group) {
         return catalog.shards().stream()
-                .filter(shard -> shard.group() != group && hasRows(shard, state))
+                .filter(shard ->
+                        shard.group() != group && Move.find(state, shard.name()) == null && hasRows(shard, state))
                 .map(Shard::name)
                 .toList();
     }

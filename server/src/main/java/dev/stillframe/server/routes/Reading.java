@@ -20,7 +20,8 @@ record Reading(
         Map<Counter, Long> counters,
         Map<Code, Long> failures,
         CallStats.Totals calls,
-        List<ShardFigures> shards) {
+        List<ShardFigures> shards,
+        Map<String, Long> shardCalls) {
     static Reading of(String id, Replica replica, Map<String, Long> hostGauges, CallStats.Totals calls) {
         var counters = new EnumMap<Counter, Long>(Counter.class);
         for (Counter counter : Counter.values()) {
@@ -48,6 +49,10 @@ record Reading(
                 new TreeMap<>(live.applications()),
                 gauges,
                 List.copyOf(live.warnings()));
-        return new Reading(id, copy, replica.footing(), counters, failures, calls, replica.shardFigures());
+        var shardCalls = new TreeMap<String, Long>();
+        replica.catalog().shards().stream()
+                .filter(shard -> shard.calls() > 0)
+                .forEach(shard -> shardCalls.put(shard.name(), shard.calls()));
+        return new Reading(id, copy, replica.footing(), counters, failures, calls, replica.shardFigures(), shardCalls);
     }
 }

@@ -41,6 +41,7 @@ final class StatusJson {
             out.writeBooleanField("ready", status.ready());
             write(out, "services", status.services(), Function.identity());
             write(out, "service_calls", status.serviceCalls(), Function.identity());
+            write(out, "shard_calls", reading.shardCalls(), Function.identity());
             out.writeObjectFieldStart("shards");
             for (ShardFigures shard : reading.shards()) {
                 out.writeObjectFieldStart(shard.shard());

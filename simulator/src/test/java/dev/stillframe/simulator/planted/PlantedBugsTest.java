@@ -174,6 +174,41 @@ class PlantedBugsTest {
                     "&& !mayHaveProposed(forward.attempt())",
                     ""),
             new PlantedBug(
+                    "A frozen shard takes updates",
+                    "propose/CallJob.java",
+                    "if (Move.isPaused(cut.run().state(), request.service()))",
+                    "if (request.service().isEmpty())"),
+            new PlantedBug(
+                    "A group handles messages for a shard that has left",
+                    "propose/InboxJob.java",
+                    "if (elsewhere || Move.isPaused(",
+                    "if (elsewhere && node.group() < 0 || node.group() < 0 && Move.isPaused("),
+            new PlantedBug(
+                    "A move leaves out the queues and keys that changed during its copy",
+                    "move/Parcels.java",
+                    "+ gather(block.internal(), shard, from, rows)",
+                    ""),
+            new PlantedBug(
+                    "A move leaves out the rows that changed during its copy",
+                    "move/Parcels.java",
+                    "gather(block.changes(), shard, from, rows) +",
+                    ""),
+            new PlantedBug(
+                    "A target takes updates before the source has let go",
+                    "move/Move.java",
+                    "return move != null && move.phase != Phase.LEAVING;",
+                    "return move != null && move.phase != Phase.LEAVING && move.phase != Phase.CLAIMED;"),
+            new PlantedBug(
+                    "A source lets go before the target has claimed",
+                    "move/Departures.java",
+                    "arrival.phase() == Move.Phase.CLAIMED",
+                    "move.phase() == Move.Phase.FROZEN"),
+            new PlantedBug(
+                    "A move leaves idempotency keys behind",
+                    "move/ShardRows.java",
+                    "StateKeys.Space.KEYED_BUNDLES, StateKeys.Space.CHANNELS",
+                    "StateKeys.Space.CHANNELS"),
+            new PlantedBug(
                     "A message is acknowledged before it is committed",
                     "message/Acknowledgements.java",
                     "&& owed.element().delivered().stamp() <= ownSeal",

@@ -62,6 +62,30 @@ class ScriptedBugsTest {
                     "aReaderLeadsOnlyWhileNoOtherReplicaCan"),
             new Case(
                     new PlantedBug(
+                            "A moved shard's ids start again",
+                            "move/Arrivals.java",
+                            "edit.raiseIds(parcel.ids());",
+                            ""),
+                    "ShardMoveTest",
+                    "keysIdsTimersAndFailedMessagesGoWithIt"),
+            new Case(
+                    new PlantedBug("A move leaves timers behind", "move/ShardRows.java", "StateKeys.Space.TIMERS,", ""),
+                    "ShardMoveTest",
+                    "keysIdsTimersAndFailedMessagesGoWithIt"),
+            new Case(
+                    new PlantedBug(
+                            "A copy goes on though its changes are lost",
+                            "move/Parcels.java",
+                            "long height = from.isAtStart() ?",
+                            "long height = from.next() != null ?"),
+                    "ShardMoveTest",
+                    "aKillAtAnyStepFinishesItOrUndoesIt"),
+            new Case(
+                    new PlantedBug("No other group hears of a move", "move/Forwarding.java", "tell(group, true);", ""),
+                    "ShardMoveTest",
+                    "aGroupThatWasDownFindsTheShardWithoutItsOldGroup"),
+            new Case(
+                    new PlantedBug(
                             "A failed message is not kept",
                             "message/FailedMessages.java",
                             "state.put(failed.key(), row);",
