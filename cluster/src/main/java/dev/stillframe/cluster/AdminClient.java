@@ -26,6 +26,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Administers a cluster over HTTP, with the admin key from its folder. Thread-safe. */
 public final class AdminClient implements AutoCloseable {
@@ -144,6 +145,11 @@ public final class AdminClient implements AutoCloseable {
     public void drop(String name) {
         int node = anyReady(config.members()).node();
         succeed(node, request(node, "/v1/admin/drop").POST(BodyPublishers.ofString(name)), DEPLOY_TIMEOUT);
+    }
+
+    /** Whether a node refused in a way that trying again will not change. */
+    static boolean isLasting(ClusterException e) {
+        return Stream.of("bad_request", "not_found", "unauthorized").anyMatch(ClusterException.reason(e)::startsWith);
     }
 
     /** Has a node pass a command to a group's leader, and returns the reply. */

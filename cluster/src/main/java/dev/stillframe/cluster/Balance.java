@@ -21,7 +21,7 @@ public final class Balance {
     private static final double WEIGHT_OF_COUNT = 0.5;
 
     /** A move must gain this much, in squares of one group's even share, or noise in the rates would keep shards moving. */
-    private static final double LEAST_GAIN = 0.02;
+    private static final double LEAST_GAIN = 0.005;
 
     /** One step of a plan. */
     public record Step(String shard, int from, int to) {}

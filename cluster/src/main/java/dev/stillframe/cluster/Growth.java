@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.cluster.NextEpoch;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.cluster.Version;
@@ -89,12 +90,34 @@ public final class Growth implements AutoCloseable {
                     .flatMap(node -> node.shardsOf(group).stream())
                     .distinct()
                     .toList();
-            require(
-                    shards.isEmpty(),
-                    name + " holds " + Watch.some(shards) + ". Move them first, with `stillframe balance --empty "
-                            + name + " --apply`");
+            if (nodes.stream().anyMatch(node -> topology().groupOf(node.member().node()) == group && !node.isDown())) {
+                watch.await(name + " to retire", () -> retire(group));
+            } else {
+                // It cannot speak for itself, so every other group must.
+                require(shards.isEmpty(), name + " holds " + Watch.some(shards) + ". Start it, and move them");
+                require(
+                        nodes.stream()
+                                        .filter(node -> node.isLeader() && !node.hasMovingShards())
+                                        .count()
+                                == topology().groupNumbers().size() - 1,
+                        name + " is down, so every other group must have a leader, and no shard that is moving");
+            }
             return NextEpoch.removeGroup(topology(), group);
         });
+    }
+
+    private List<String> retire(int group) {
+        AdminClient admin = epochs.admin();
+        try {
+            return admin.tellLeader(admin.anyReady(config().members()).node(), group, "/v1/admin/retire", "")
+                    .path("waiting")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .toList();
+        } catch (ClusterException e) {
+            require(!AdminClient.isLasting(e), ClusterException.reason(e));
+            return List.of(ClusterException.reason(e));
+        }
     }
 
     /** Records the next cluster version. Returns false if the nodes have none to go on to. */

@@ -38,6 +38,10 @@ public record NodeStatus(Member member, JsonNode json) {
                 .anyMatch(gauge -> json.path("gauges").path(gauge).asLong() > 0);
     }
 
+    public boolean hasMovingShards() {
+        return json.path("gauges").path("moving_shards").asLong() > 0;
+    }
+
     public long term() {
         return json.path("term").asLong();
     }

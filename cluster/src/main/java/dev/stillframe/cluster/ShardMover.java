@@ -2,7 +2,6 @@ package dev.stillframe.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -11,7 +10,6 @@ public final class ShardMover {
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Duration REPORT = Duration.ofSeconds(2);
     private static final Duration PATIENCE = Duration.ofSeconds(60);
-    private static final List<String> LASTING_CODES = List.of("bad_request", "not_found", "unauthorized");
 
     private final ClusterConfig config;
     private final AdminClient admin;
@@ -42,7 +40,7 @@ public final class ShardMover {
                 last = now;
                 asked = reply.path("group").asInt();
             } catch (ClusterException e) {
-                if (LASTING_CODES.stream().anyMatch(ClusterException.reason(e)::startsWith)) {
+                if (AdminClient.isLasting(e)) {
                     throw e;
                 }
                 last = ClusterException.reason(e);

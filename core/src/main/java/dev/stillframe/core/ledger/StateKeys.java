@@ -38,7 +38,9 @@ public final class StateKeys {
         TIMER_IDS,
         MOVES,
         KEYED_BUNDLES,
-        ATTEMPT_BUNDLES;
+        ATTEMPT_BUNDLES,
+        RETIRED,
+        RESHARDS;
 
         /** The start of a key in this space. */
         public Encoder key() {

@@ -32,6 +32,12 @@ final class Arrivals {
     }
 
     void report(Move move) {
+        if (move.phase() == Move.Phase.ARRIVING
+                && move.peer() < node.topology().groups()
+                && !node.topology().hasGroup(move.peer())) {
+            // It began with a late copy of an offer.
+            steps.from(move, 0, edit -> move.in(Move.Phase.PURGING).store(edit.state()));
+        }
         Move fromHere =
                 new Move(move.shard(), move.id(), move.phase(), node.group(), move.epoch(), List.of(), move.bookmark());
         Mover.tell(
@@ -45,6 +51,8 @@ final class Arrivals {
         Move move = offer.move();
         if (!runs(ledger.certified().state(), offer)) {
             decline(move, "runs another version of an application: deploy again first");
+        } else if (Retirement.hasBegun(ledger.certified().state())) {
+            decline(move, "is being removed");
         } else if (mayBegin(ledger.certified().state(), move)) {
             steps.take(move.shard(), move.bookmark().stamp(), edit -> {
                 if (runs(edit.state(), offer) && mayBegin(edit.state(), move)) {
@@ -109,7 +117,9 @@ final class Arrivals {
 
     /** An offer may be a late copy, of a move that has long been done. */
     private static boolean mayBegin(Rows state, Move move) {
-        return Move.find(state, move.shard()) == null && Homes.of(state).epochOf(move.shard()) < move.epoch();
+        return Move.find(state, move.shard()) == null
+                && !Retirement.hasBegun(state)
+                && Homes.of(state).epochOf(move.shard()) < move.epoch();
     }
 
     private static boolean runs(Rows state, MoveNote.Offer offer) {

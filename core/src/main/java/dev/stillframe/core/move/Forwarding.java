@@ -3,6 +3,7 @@ package dev.stillframe.core.move;
 import dev.stillframe.core.catalog.Homes;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Leaders;
+import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.state.Rows;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells every group where the shards that have moved to this one now lie. A group that has not heard is only slower: it
@@ -24,7 +26,7 @@ final class Forwarding {
     private final Steps steps;
 
     /** What each other group has certified, as far as this leader has heard. */
-    private final Map<Integer, Homes> heard = new HashMap<>();
+    private final Map<Integer, MoveNote.Whereabouts> heard = new HashMap<>();
 
     private Homes own = Homes.NONE;
     private long repeatAt = Long.MAX_VALUE;
@@ -52,7 +54,7 @@ final class Forwarding {
         topologyEpoch = node.topology().epoch();
         repeatAt = Long.MAX_VALUE;
         for (int group : node.topology().groupNumbers()) {
-            if (group != node.group() && lacksOurs(heard.getOrDefault(group, Homes.NONE))) {
+            if (group != node.group() && lacksOurs(heard.get(group))) {
                 tell(group, true);
                 repeatAt = node.now() + REPEAT_MICROS;
                 node.timers().wakeAt(repeatAt);
@@ -60,8 +62,16 @@ final class Forwarding {
         }
     }
 
+    MoveNote.@Nullable Whereabouts lastWordOf(int group) {
+        return heard.get(group);
+    }
+
+    void ask(int group) {
+        tell(group, true);
+    }
+
     void receive(MoveNote.Whereabouts news) {
-        heard.put(news.group(), news.homes());
+        heard.put(news.group(), news);
         if (!merged(own, news).equals(own)) {
             steps.take(Topology.groupName(news.group()) + " says", news.stamp(), edit -> {
                 Homes before = Homes.of(edit.state());
@@ -97,17 +107,21 @@ final class Forwarding {
         return new Homes(kept);
     }
 
-    private boolean lacksOurs(Homes theirs) {
+    private boolean lacksOurs(MoveNote.@Nullable Whereabouts word) {
+        Homes theirs = word == null ? Homes.NONE : word.homes();
         return own.moved().entrySet().stream()
                 .anyMatch(entry -> entry.getValue().group() == node.group()
                         && entry.getValue().epoch() > theirs.epochOf(entry.getKey()));
     }
 
     private void tell(int group, boolean asking) {
+        AppliedBlock certified = ledger.certified();
+        boolean waiting = Move.all(certified.state()).stream().anyMatch(move -> move.peer() == group);
         Mover.tell(
                 node,
                 leaders,
                 group,
-                new MoveNote.Whereabouts(node.group(), own, ledger.certified().stamp(), asking));
+                new MoveNote.Whereabouts(
+                        node.group(), Homes.of(certified.state()), certified.stamp(), waiting, asking));
     }
 }

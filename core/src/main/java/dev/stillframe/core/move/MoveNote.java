@@ -38,8 +38,13 @@ public sealed interface MoveNote extends LinkMessage {
     /** By this stamp the source had let go of the shard, if the target had claimed it, or else given up the move. */
     record Gone(String shard, long id, long stamp) implements MoveNote {}
 
-    /** Where a group believed shards to lie at a stamp. {@code asking} is whether it wants the same in return. */
-    record Whereabouts(int group, Homes homes, long stamp, boolean asking) implements MoveNote {}
+    /**
+     * Where a group believed shards to lie at a stamp.
+     *
+     * @param waiting whether it had a move with the receiver under way
+     * @param asking whether it wants the same in return
+     */
+    record Whereabouts(int group, Homes homes, long stamp, boolean waiting, boolean asking) implements MoveNote {}
 
     static MoveNote read(Decoder in) {
         return switch (in.below(7)) {
@@ -59,7 +64,7 @@ public sealed interface MoveNote extends LinkMessage {
                         in.varint());
             case 4 -> new Restart(in.string(), in.i64(), Bookmark.read(in));
             case 5 -> new Gone(in.string(), in.i64(), in.i64());
-            default -> new Whereabouts(in.below(Topology.MOST_GROUPS), Homes.read(in), in.i64(), in.bool());
+            default -> new Whereabouts(in.below(Topology.MOST_GROUPS), Homes.read(in), in.i64(), in.bool(), in.bool());
         };
     }
 
@@ -89,6 +94,7 @@ public sealed interface MoveNote extends LinkMessage {
                 news.homes()
                         .write(out.u8(6).varint(news.group()))
                         .i64(news.stamp())
+                        .bool(news.waiting())
                         .bool(news.asking());
         }
     }

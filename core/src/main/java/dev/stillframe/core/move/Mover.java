@@ -1,6 +1,8 @@
 package dev.stillframe.core.move;
 
+import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
+import dev.stillframe.core.call.Json;
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Deployment;
@@ -116,6 +118,15 @@ public final class Mover {
                 home,
                 departures.copiedRows(move),
                 move.rows().estimate(ledger.certified().state()));
+    }
+
+    /** Readies this group for its removal, and answers with what that still waits for. */
+    public Answer retire(WritableRows state, Catalog catalog, long stamp) throws Refusal {
+        List<String> waiting = Retirement.request(state, catalog, stamp, node, forwarding);
+        return new Answer(Json.object(out -> {
+            out.writeFieldName("waiting");
+            out.writeArray(waiting.toArray(String[]::new), 0, waiting.size());
+        }));
     }
 
     public Stream<String> warnings() {

@@ -98,15 +98,13 @@ final class DeployJob implements Job {
                 leading.ledger().tip().state(), cut.run().catalog().placementOf(release.application()), placement);
     }
 
-    /** A new shard whose turn falls on a group that has been removed goes to the lowest that is left. */
-    private void rehome(Cut cut, Placement placement, Leftovers leftovers) {
+    /** A shard whose turn falls on a removed group is new, or that could not have retired. It goes to the lowest that is left. */
+    private void rehome(Cut cut, Placement placement) {
         Topology topology = leading.node().topology();
         Homes known = Homes.of(cut.run().state());
         Homes homes = known;
         for (Shard shard : placement.shards().toList()) {
-            boolean isNew = cut.run().catalog().service(shard.service().name()) == null
-                    && leftovers.serviceOf(shard.name()) == null;
-            if (isNew && !topology.hasGroup(homes.groupOf(shard.name(), shard.firstGroup()))) {
+            if (!topology.hasGroup(homes.groupOf(shard.name(), shard.firstGroup()))) {
                 homes = homes.with(
                         shard.name(),
                         new Homes.Home(
@@ -125,7 +123,7 @@ final class DeployJob implements Job {
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));
         }
-        rehome(cut, placement, before);
+        rehome(cut, placement);
         cut.add(new Item.Retire(release));
         cut.add(new Item.Activate(release));
     }

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** One term's work on messages: it makes the jobs that handle them, fire timers and obey operators, and reports. */
@@ -90,14 +89,14 @@ public final class Mail {
         return switch (triage.verb()) {
             case RETRY, DROP -> new TriageJob(leading, ticket, triage);
             case LIST ->
-                answering(
+                new RequestJob(
                         ticket,
                         cut -> new Answer(MessageListing.toJson(
                                 cut.run().state(),
                                 cut.stamp(),
                                 leading.courier().queues())));
             case SKIP ->
-                answering(
+                new RequestJob(
                         ticket,
                         _ -> TriageJob.counted(inboxes.values().stream()
                                 .filter(inbox -> inbox.channel().toString().equals(triage.name()))
@@ -177,12 +176,5 @@ public final class Mail {
         InboxJob inbox = new InboxJob(leading, channel);
         starter.accept(inbox);
         return inbox;
-    }
-
-    private Job answering(Ticket ticket, Function<Cut, Answer> answer) {
-        return cut -> {
-            cut.reply(ticket, answer.apply(cut));
-            return true;
-        };
     }
 }

@@ -5,7 +5,6 @@ import dev.stillframe.core.block.Item;
 import dev.stillframe.core.block.ReceiptIndex;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.consensus.Raft;
@@ -176,22 +175,13 @@ public final class Proposer {
             case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
             case Command.Messages messages -> mail.jobFor(ticket, messages.triage());
             case Command.MoveShard move ->
-                cut -> {
-                    try {
-                        cut.reply(
-                                ticket,
-                                mover.request(
-                                                cut.writes(),
-                                                cut.run().catalog(),
-                                                cut.stamp(),
-                                                move.shard(),
-                                                move.group())
-                                        .toAnswer());
-                    } catch (Refusal e) {
-                        cut.refuse(ticket, e.failure());
-                    }
-                    return true;
-                };
+                new RequestJob(
+                        ticket,
+                        cut -> mover.request(cut.writes(), cut.run().catalog(), cut.stamp(), move.shard(), move.group())
+                                .toAnswer());
+            case Command.RetireGroup _ ->
+                new RequestJob(
+                        ticket, cut -> mover.retire(cut.writes(), cut.run().catalog(), cut.stamp()));
             case Command.Barrier _ ->
                 cut -> {
                     cut.want();

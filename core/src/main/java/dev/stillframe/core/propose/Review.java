@@ -3,6 +3,7 @@ package dev.stillframe.core.propose;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.catalog.Catalog;
+import dev.stillframe.core.catalog.Homes;
 import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.catalog.PastReleases;
 import dev.stillframe.core.catalog.Placement;
@@ -15,6 +16,7 @@ import dev.stillframe.core.message.FailedMessages;
 import dev.stillframe.core.message.Letter;
 import dev.stillframe.core.message.Timer;
 import dev.stillframe.core.move.Move;
+import dev.stillframe.core.move.Retirement;
 import dev.stillframe.core.state.Rows;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -47,7 +49,7 @@ final class Review {
         var review = new Review(catalog, state, next);
         review.checkCode();
         review.checkLeftovers();
-        review.checkMoves();
+        review.checkMoves(settings.group());
         if (review.obstacles.isEmpty() && !activating) {
             review.checkMemory(settings.heapBytes() / 3);
             review.checkRows();
@@ -89,7 +91,12 @@ final class Review {
     }
 
     /** A move copies the tables that its shard had when it began, to a group that runs the same code. */
-    private void checkMoves() {
+    private void checkMoves(int group) {
+        if (Retirement.hasBegun(state)
+                && next.with(Homes.of(state)).shards().anyMatch(shard -> shard.group() == group)) {
+            obstacles.add("a new service would lie in " + Topology.groupName(group)
+                    + "; first finish `stillframe group remove " + Topology.groupName(group) + "`");
+        }
         Move.all(state).stream()
                 .filter(move -> move.phase() != Move.Phase.PURGING)
                 .forEach(move -> obstacles.add(move.describe() + "; deploy when that is done"));

@@ -35,14 +35,18 @@ public sealed interface Command {
     /** Begins to move a shard to a group, or asks how far that has come. */
     record MoveShard(String shard, int group) implements Command {}
 
+    /** Readies a group for its removal, or asks how far that has come. */
+    record RetireGroup() implements Command {}
+
     static Command read(Decoder in) {
-        return switch (in.below(7)) {
+        return switch (in.below(8)) {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
             case 1 -> new Barrier();
             case 2 -> new Install(Release.read(in), in.bytes());
             case 3 -> new Activate(Release.read(in));
             case 5 -> new Messages(Triage.read(in));
             case 6 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE));
+            case 7 -> new RetireGroup();
             default -> new Drop(in.string());
         };
     }
@@ -64,6 +68,7 @@ public sealed interface Command {
             case Activate activate -> activate.release().write(out.u8(3));
             case Messages messages -> messages.triage().write(out.u8(5));
             case MoveShard move -> out.u8(6).string(move.shard()).varint(move.group());
+            case RetireGroup _ -> out.u8(7);
             case Drop drop -> out.u8(4).string(drop.name());
         }
     }
@@ -72,7 +77,7 @@ public sealed interface Command {
         return switch (this) {
             case Call call -> (int) HeapBytes.of(call.request().argument().length);
             case Install install -> install.jar().length;
-            case Barrier _, Activate _, Drop _, Messages _, MoveShard _ -> 0;
+            case Barrier _, Activate _, Drop _, Messages _, MoveShard _, RetireGroup _ -> 0;
         };
     }
 }

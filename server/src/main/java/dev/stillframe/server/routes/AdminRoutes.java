@@ -59,6 +59,7 @@ public final class AdminRoutes {
             case "/v1/admin/pin" -> ofVoter(pin(head));
             case "/v1/admin/pinned" -> ofVoter(pinned(head));
             case "/v1/admin/move" -> move(head);
+            case "/v1/admin/retire" -> toLeader(head, _ -> new Command.RetireGroup());
             case "/v1/admin/roster" ->
                 post(head, new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
             case "/v1/admin/founding" ->

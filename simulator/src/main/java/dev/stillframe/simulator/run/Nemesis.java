@@ -170,7 +170,7 @@ final class Nemesis implements Observer {
             case CLOCKS_APART -> runAhead(members);
             case MOVE -> moveCells(victim);
             case READER_CHANGE -> operator.changeReaders();
-            case GROUP_CHANGE -> operator.changeGroups(!plan.faults().contains(Fault.MOVE));
+            case GROUP_CHANGE -> operator.changeGroups();
             case RESIZING -> operator.resize();
             case REDEPLOY ->
                 cluster.submitDeployment(

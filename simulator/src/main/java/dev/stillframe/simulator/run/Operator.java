@@ -1,7 +1,10 @@
 package dev.stillframe.simulator.run;
 
+import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.cluster.NextEpoch;
 import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.submit.Command;
+import dev.stillframe.history.Json;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.List;
@@ -45,7 +48,7 @@ final class Operator {
         }
     }
 
-    void changeGroups(boolean mayRemove) {
+    void changeGroups() {
         Topology now = cluster.topology();
         List<Integer> added = now.groupNumbers().stream()
                 .filter(group -> group >= now.foundingGroups())
@@ -58,12 +61,32 @@ final class Operator {
         if (busy || ready.isEmpty()) {
             return;
         }
-        if (mayRemove && !added.isEmpty() && dice.chance(0.5)) {
-            take(NextEpoch.removeGroup(now, dice.pick(added)), this::finish);
+        if (!added.isEmpty() && dice.chance(0.5)) {
+            busy = true;
+            retire(dice.pick(added));
         } else if (now.nodeNumbers().size() + now.replicas() <= MOST_NODES) {
             cluster.foundGroupsFrom(dice.pick(ready));
             take(NextEpoch.addGroups(now, 1), this::finish);
         }
+    }
+
+    /** Moves a group's shards away, and asks it again and again whether it may go. */
+    private void retire(int group) {
+        Machine by = dice.pick(cluster.machines());
+        cluster.leader(group).stream()
+                .flatMap(leader -> leader.replica().catalog().shards().stream())
+                .filter(shard -> shard.group() == group)
+                .forEach(
+                        shard -> cluster.administer(by.node(), group, new Command.MoveShard(shard.name(), 0), _ -> {}));
+        cluster.administer(by.node(), group, new Command.RetireGroup(), response -> {
+            if (response instanceof Answer answer
+                    && Json.parse(answer.json()).path("waiting").isEmpty()) {
+                coverage.add("groups_removed", 1);
+                take(NextEpoch.removeGroup(cluster.topology(), group), this::finish);
+            } else {
+                cluster.timeline().after(POLL_MICROS, () -> retire(group));
+            }
+        });
     }
 
     void resize() {

@@ -81,7 +81,11 @@ class ScriptedBugsTest {
                     "ShardMoveTest",
                     "aKillAtAnyStepFinishesItOrUndoesIt"),
             new Case(
-                    new PlantedBug("No other group hears of a move", "move/Forwarding.java", "tell(group, true);", ""),
+                    new PlantedBug(
+                            "No other group hears of a move",
+                            "move/Forwarding.java",
+                            "tell(group, true); repeatAt",
+                            "repeatAt"),
                     "ShardMoveTest",
                     "aGroupThatWasDownFindsTheShardWithoutItsOldGroup"),
             new Case(
