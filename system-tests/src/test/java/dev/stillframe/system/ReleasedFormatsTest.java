@@ -58,9 +58,12 @@ class ReleasedFormatsTest {
     void aCheckpointAndItsLogReplayToTheSameDigest(int group) throws IOException {
         Backup backup = Backup.open(released.resolve("backup"));
 
-        JsonNode pinned = askAlone(group, (replica, done) -> replica.pins().pin(backup.frame(), done));
+        JsonNode atFrame = askAlone(group, (replica, done) -> {
+ List<String> upToFrame = new String(replica.log(0, Integer.MAX_VALUE), UTF_8).lines().filter(line -> stampOf(line) <= backup.frame()).toList();
+ done.accept(new Answer(upToFrame.getLast().getBytes(UTF_8)));
+});
 
-        assertThat(pinned.path("digest").asText())
+        assertThat(atFrame.path("digest").asText())
                 .isEqualTo(HexFormat.of().formatHex(backup.digests().get(group)));
     }
 
@@ -131,10 +134,10 @@ class ReleasedFormatsTest {
                 1 << 30);
         var responses = new ArrayList<Response>();
         try (DataFolder data = DataFolder.lock(node.data())) {
-            var host =
-                    new LoneHost(data, Backup.open(released.resolve("backup")).frame());
+            long frame = Backup.open(released.resolve("backup")).frame();
+var host = new LoneHost(data, frame);
             Replica replica = Replica.start(settings, host);
-            host.runUntil(replica, () -> replica.status().role().equals("leader"));
+            host.runUntil(replica, () ->  replica.status().stamp() > frame);
             question.accept(replica, responses::add);
             host.runUntil(replica, () -> !responses.isEmpty());
         }
@@ -160,7 +163,9 @@ class ReleasedFormatsTest {
         return ClusterFolder.open(copy);
     }
 
-    private JsonNode saved(String name) throws IOException {
+    private static long stampOf(String line) { return TestCluster.Result.of(200, line.getBytes(UTF_8)).body().required("stamp").asLong(); }
+
+private JsonNode saved(String name) throws IOException {
         return JSON.readTree(released.resolve(name).toFile());
     }
 }

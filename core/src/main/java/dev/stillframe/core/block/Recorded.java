@@ -1,5 +1,6 @@
 package dev.stillframe.core.block;
 
+import java.util.HexFormat;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.call.Code;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param updates the {@link Block#updates}
  * @param deployment the row that names the code which ran them
  */
-public record Recorded(long height, long stamp, byte[] updates, byte @Nullable [] deployment) {
+public record Recorded(long height, long stamp, byte[] digest, byte[] updates, byte @Nullable [] deployment) {
     private record Line(int index, Item.Update item, Effect effect) {}
 
     private record Target(String shard, String method) {}
@@ -45,7 +46,7 @@ public record Recorded(long height, long stamp, byte[] updates, byte @Nullable [
     }
 
     public long bytes() {
-        return 96L + HeapBytes.of(updates.length);
+        return 128L + HeapBytes.of(updates.length);
     }
 
     /** The releases whose jars it stored. */
@@ -79,6 +80,7 @@ public record Recorded(long height, long stamp, byte[] updates, byte @Nullable [
         return Json.object(out -> {
             out.writeNumberField("height", height);
             out.writeStringField("stamp", Long.toString(stamp));
+out.writeStringField("digest", HexFormat.of().formatHex(digest));
             writePlacement(others, out);
             for (boolean calls : new boolean[] {true, false}) {
                 out.writeArrayFieldStart(calls ? "updates" : "messages");

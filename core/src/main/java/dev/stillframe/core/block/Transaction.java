@@ -1,5 +1,6 @@
 package dev.stillframe.core.block;
 
+import dev.stillframe.core.state.Draft;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.ledger.Overlay;
 import dev.stillframe.core.ledger.Range;
@@ -35,6 +36,7 @@ public final class Transaction implements WritableRows {
     private int deletes;
     private long bytes;
     private long addedBytes;
+private long loggedBytes;
     private long rowsTouched;
     private long writeCount;
     private long ids;
@@ -82,7 +84,13 @@ public final class Transaction implements WritableRows {
         return addedBytes;
     }
 
-    long writeCount() {
+    /** About the most that its writes and messages take in the log. */
+long loggedBytes() { return loggedBytes; }
+
+/** False in a block of format 1, whose log entry held no writes. */
+boolean isLogged() { return !(state instanceof Draft); }
+
+long writeCount() {
         return writeCount;
     }
 
@@ -129,7 +137,8 @@ public final class Transaction implements WritableRows {
         writeCount++;
         addedBytes += key.length + HeapBytes.of(value.length);
         bytes += key.length + value.length;
-        writes.put(key, value);
+        loggedBytes += key.length + value.length + Range.ROW_OVERHEAD_BYTES;
+writes.put(key, value);
     }
 
     @Override
@@ -143,7 +152,8 @@ public final class Transaction implements WritableRows {
         writeCount++;
         addedBytes += posting.letter().bytes();
         bytes += posting.letter().bytes();
-        postings.add(posting);
+        loggedBytes += posting.letter().bytes() + Range.ROW_OVERHEAD_BYTES;
+postings.add(posting);
     }
 
     long nextId(int group, Topology topology) {

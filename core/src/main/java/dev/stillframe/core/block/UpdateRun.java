@@ -1,5 +1,6 @@
 package dev.stillframe.core.block;
 
+import dev.stillframe.core.call.Code;
 import dev.stillframe.api.Callback;
 import dev.stillframe.api.Caller;
 import dev.stillframe.api.Pending;
@@ -42,7 +43,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Update} of one run of an update. It changes only its {@link Transaction}. */
 final class UpdateRun extends Run implements Update {
-    private final Task task;
+    /** Its block must cross a link in one batch. The default limit on allocation allows no more either. */
+private static final long MOST_LOGGED_BYTES = 64 << 20;
+
+private final Task task;
     private final Transaction transaction;
     private final Answers answers;
     private final long time;
@@ -255,8 +259,9 @@ final class UpdateRun extends Run implements Update {
     private boolean isWithinLimits() {
         Limit passed = refusal == null ? passedLimit() : null;
         if (passed != null) {
-            refusal = Budget.over(passed, limits, path());
-        }
+            refusal = Budget.over(passed, limits, path()); }
+else if (refusal == null && transaction.isLogged() && transaction.loggedBytes() > MOST_LOGGED_BYTES) {
+refusal = new Failure(Code.OVER_BUDGET, path() + " writes more than the " + (MOST_LOGGED_BYTES >> 20) + " MiB that one update may"); }
         return refusal == null;
     }
 

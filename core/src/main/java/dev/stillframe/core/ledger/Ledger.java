@@ -73,7 +73,9 @@ public final class Ledger {
         return unappliedBytes;
     }
 
-    /** Whether applying the log has led to another root than the log's own, since the last {@link #reset}. */
+    public void noteDamage() { damaged = true; }
+
+/** Whether the state has been found to differ from what the log says, since the last {@link #reset}. */
     public boolean isDamaged() {
         return damaged;
     }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.propose;
 
+import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.frame.Horizon;
 import dev.stillframe.core.node.Node;
 
@@ -12,10 +13,9 @@ final class Crowding {
     private static final long WINDOW_MICROS = 500_000;
     private static final long LEFT_ALONE_MICROS = 15_000_000;
 
-    /** Overlapping updates in a window: in the whole cluster if all groups are alike, and in this one at least. */
-    private static final int CROWD = 125;
+    /** A group takes the others to be as busy as itself, but no more than this many. */
+private static final int MOST_ALIKE = 6;
 
-    private static final int LEAST_OWN_CROWD = 20;
     private static final int SLOWED_PERCENT = 60;
 
     private enum State {
@@ -58,10 +58,11 @@ final class Crowding {
     }
 
     private State next() {
+long alike = Math.min(MOST_ALIKE, node.topology().groupNumbers().size());
         if (state == State.TRYING && wereSlowed()) {
             return leaveAlone();
         }
-        if (overlapping < Math.max(LEAST_OWN_CROWD, CROWD / node.topology().groups())) {
+        if (overlapping * alike * 1_000_000 / WINDOW_MICROS < node.limits().get(Limit.CROWDED_UPDATES)) {
             return State.CALM;
         }
         return switch (state) {

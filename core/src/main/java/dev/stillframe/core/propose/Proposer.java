@@ -1,5 +1,6 @@
 package dev.stillframe.core.propose;
 
+import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.block.BlockRun;
 import dev.stillframe.core.block.Item;
 import dev.stillframe.core.block.ReceiptIndex;
@@ -381,6 +382,7 @@ public final class Proposer {
             pruneLater.run();
         } else {
             lastStamp = cut.stamp();
+node.counters().add(Counter.CROWDED_BLOCKS, horizon.isCrowded() ? 1 : 0);
             cut.whenDiscarded(pruneLater);
         }
         // A try may yet begin at the last block of the log, if those behind it are discarded.

@@ -58,7 +58,7 @@ final class Applier {
     private final Transfer transfer;
     private final Raft raft;
     private final LateApplier late;
-    private final Indexer indexer;
+    private final Upkeep upkeep;
     private final Runnable rebuilt;
     private byte @Nullable [] deployment;
     private long deploymentHeight = -1;
@@ -89,7 +89,7 @@ final class Applier {
         this.history = new History(node.settings(), this::codeOf, ledger.tip().height());
         this.checkpoints = checkpoints;
         this.raft = raft;
-        this.indexer = new Indexer(node, ledger, jobs);
+        this.upkeep = new Upkeep(node, ledger, jobs);
         this.late = new LateApplier(node, ledger, jobs);
         this.rebuilt = rebuilt;
         this.transfer = new Transfer(node.settings(), node.host(), new Transfer.Events() {
@@ -125,7 +125,7 @@ final class Applier {
     }
 
     ReceiptIndex receipts() {
-        return indexer.index();
+        return upkeep.index();
     }
 
     History history() {
@@ -226,7 +226,7 @@ final class Applier {
         if (deploymentHeight != ledger.tip().height()) {
             noteDeployment(ledger.tip());
         }
-        var recorded = new Recorded(applied.height(), applied.stamp(), block.updates(), deployment);
+        var recorded = new Recorded(applied.height(), applied.stamp(), applied.digest(), block.updates(), deployment);
         ledger.append(applied);
         history.add(recorded);
         deploymentHeight = applied.height();
@@ -262,7 +262,7 @@ final class Applier {
 
     void turn() {
         late.turn();
-        indexer.turn();
+        upkeep.turn();
         if (raft.leader() >= 0 && raft.leader() != lastLeader) {
             deposed = lastLeader;
             deposedUntil = node.now() + DEPOSED_MICROS;

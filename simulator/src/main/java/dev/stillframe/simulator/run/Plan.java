@@ -38,6 +38,8 @@ public record Plan(
                 .with(Limit.CALL_DEPTH, dice.oneOf(3, 5, 16))
                 .with(Limit.SUB_READS, dice.oneOf(12, 10_000))
                 .with(Limit.STEPS, 3_000_000)
+.with(Limit.CROWDED_UPDATES, dice.oneOf(1, 250))
+.with(Limit.REPRODUCE_ALL_MS, dice.oneOf(0, 500, 60_000))
                 .with(Limit.STALENESS_MS, dice.oneOf(1_000, 2_000))
                 .with(Limit.SNAPSHOT_WINDOW_MS, dice.oneOf(400, 2_000, 10_000))
                 .with(Limit.QUEUED_MESSAGES, dice.oneOf(3, 10_000, 10_000))
