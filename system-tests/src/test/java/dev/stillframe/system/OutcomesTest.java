@@ -1,18 +1,20 @@
 package dev.stillframe.system;
 
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import dev.stillframe.cluster.ClusterFolder;
-import org.junit.jupiter.api.io.TempDir;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Path;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.cluster.LocalCluster;
-import dev.stillframe.core.cluster.Limit;
-import java.util.List;
-import dev.stillframe.core.app.TestJars;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.LocalCluster;
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.cluster.Limits;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** The log holds what updates did, so a restart runs none of them again. */
 class OutcomesTest {
     private static final byte[] JAR = TestJars.service("""
@@ -44,22 +46,35 @@ class OutcomesTest {
 
     @Test
     void whatWarmReplicasAcknowledgedIsWhatColdOnesServe() throws IOException {
-        ClusterFolder folder = TestCluster.plan(1, 3).withLimits(Limits.DEFAULTS.with(Limit.UPDATE_CPU_MS, 30_000).with(Limit.STEPS, 1 << 30).with(Limit.ALLOCATION_BYTES, 1 << 30)).create(dir);
+        ClusterFolder folder = TestCluster.plan(1, 3)
+                .withLimits(Limits.DEFAULTS
+                        .with(Limit.UPDATE_CPU_MS, 30_000)
+                        .with(Limit.STEPS, 1 << 30)
+                        .with(Limit.ALLOCATION_BYTES, 1 << 30))
+                .create(dir);
         try (var cluster = TestCluster.start(folder)) {
             cluster.admin().deploy(JAR, 1);
             var hasty = new LocalCluster.Options(192, true, List.of("-XX:+OmitStackTraceInFastThrow", "-Xbatch"));
             restart(cluster, hasty);
-            List<JsonNode> replies = IntStream.range(0, 4).mapToObj(key -> overflow(cluster, key)).toList();
+            List<JsonNode> replies = IntStream.range(0, 4)
+                    .mapToObj(key -> overflow(cluster, key))
+                    .toList();
 
             restart(cluster, TestCluster.OPTIONS);
 
             for (int key = 0; key < replies.size(); key++) {
                 assertThat(overflow(cluster, key)).isEqualTo(replies.get(key));
                 for (int node = 0; node < 3; node++) {
-                    assertThat(cluster.succeed(node, "read/shop/note", "" + key, "Stillframe-Consistency", "fresh").body().get("result")).isEqualTo(replies.get(key).get("result"));
+                    assertThat(cluster.succeed(node, "read/shop/note", "" + key, "Stillframe-Consistency", "fresh")
+                                    .body()
+                                    .get("result"))
+                            .isEqualTo(replies.get(key).get("result"));
                 }
             }
-            assertThat(cluster.admin().status()).allSatisfy(status -> assertThat(status.json().at("/counters/rebuilds").asText()).isEqualTo("0"));
+            assertThat(cluster.admin().status())
+                    .allSatisfy(status -> assertThat(
+                                    status.json().at("/counters/rebuilds").asText())
+                            .isEqualTo("0"));
         }
     }
 
@@ -70,7 +85,10 @@ class OutcomesTest {
 
             // 70 rows are just under 5% of the heap that the shares refer to, and nine times that is 42%.
             for (int round = 0; round < 27; round++) {
-                cluster.succeed(round % 3, "update/shop/fill", "{\"from\": %d, \"rows\": 70, \"seed\": %d}".formatted(round % 9 * 70, round));
+                cluster.succeed(
+                        round % 3,
+                        "update/shop/fill",
+                        "{\"from\": %d, \"rows\": 70, \"seed\": %d}".formatted(round % 9 * 70, round));
             }
 
             assertThat(cluster.nodes.unplannedExits()).isEmpty();
@@ -78,7 +96,8 @@ class OutcomesTest {
     }
 
     private static JsonNode overflow(TestCluster cluster, int key) {
-        return cluster.succeed(0, "update/shop/overflow", "" + key, "Idempotency-Key", "key " + key).body();
+        return cluster.succeed(0, "update/shop/overflow", "" + key, "Idempotency-Key", "key " + key)
+                .body();
     }
 
     private static void restart(TestCluster cluster, LocalCluster.Options options) {

@@ -59,9 +59,12 @@ class ReleasedFormatsTest {
         Backup backup = Backup.open(released.resolve("backup"));
 
         JsonNode atFrame = askAlone(group, (replica, done) -> {
- List<String> upToFrame = new String(replica.log(0, Integer.MAX_VALUE), UTF_8).lines().filter(line -> stampOf(line) <= backup.frame()).toList();
- done.accept(new Answer(upToFrame.getLast().getBytes(UTF_8)));
-});
+            List<String> upToFrame = new String(replica.log(0, Integer.MAX_VALUE), UTF_8)
+                    .lines()
+                    .filter(line -> stampOf(line) <= backup.frame())
+                    .toList();
+            done.accept(new Answer(upToFrame.getLast().getBytes(UTF_8)));
+        });
 
         assertThat(atFrame.path("digest").asText())
                 .isEqualTo(HexFormat.of().formatHex(backup.digests().get(group)));
@@ -135,9 +138,9 @@ class ReleasedFormatsTest {
         var responses = new ArrayList<Response>();
         try (DataFolder data = DataFolder.lock(node.data())) {
             long frame = Backup.open(released.resolve("backup")).frame();
-var host = new LoneHost(data, frame);
+            var host = new LoneHost(data, frame);
             Replica replica = Replica.start(settings, host);
-            host.runUntil(replica, () ->  replica.status().stamp() > frame);
+            host.runUntil(replica, () -> replica.status().stamp() > frame);
             question.accept(replica, responses::add);
             host.runUntil(replica, () -> !responses.isEmpty());
         }
@@ -163,9 +166,14 @@ var host = new LoneHost(data, frame);
         return ClusterFolder.open(copy);
     }
 
-    private static long stampOf(String line) { return TestCluster.Result.of(200, line.getBytes(UTF_8)).body().required("stamp").asLong(); }
+    private static long stampOf(String line) {
+        return TestCluster.Result.of(200, line.getBytes(UTF_8))
+                .body()
+                .required("stamp")
+                .asLong();
+    }
 
-private JsonNode saved(String name) throws IOException {
+    private JsonNode saved(String name) throws IOException {
         return JSON.readTree(released.resolve(name).toFile());
     }
 }

@@ -1,21 +1,25 @@
 package dev.stillframe.system;
 
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import dev.stillframe.cluster.NodeStatus;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Limit;
-import java.util.List;
-import dev.stillframe.core.app.TestJars;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.stillframe.system.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.cluster.NodeStatus;
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.cluster.Limits;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Updates that take far more than they are counted for. The counted limits are raised, to stand for too low a price. */
 class StalledUpdatesTest {
-    private static final Limits LIMITS = Limits.DEFAULTS.with(Limit.STEPS, Integer.MAX_VALUE).with(Limit.ALLOCATION_BYTES, Integer.MAX_VALUE).with(Limit.UPDATE_CPU_MS, 400);
+    private static final Limits LIMITS = Limits.DEFAULTS
+            .with(Limit.STEPS, Integer.MAX_VALUE)
+            .with(Limit.ALLOCATION_BYTES, Integer.MAX_VALUE)
+            .with(Limit.UPDATE_CPU_MS, 400);
     private static final String LOWER = "\"\u03a3\".repeat(n).toLowerCase().length()";
     private static final String SLOW = "30000";
 
@@ -38,7 +42,7 @@ class StalledUpdatesTest {
 
                 @Exposed public static int done(Read cx, int key) { return cx.get(DONE, key).orElse(0); }
 
-                
+
                 """.formatted(lower));
     }
 
@@ -48,8 +52,11 @@ class StalledUpdatesTest {
             cluster.admin().deploy(jar(LOWER), 1);
             cluster.succeed(0, "update/shop/lower", "3");
 
-            assertThat(lasting(cluster, 1, "update/shop/lower", SLOW).message()).contains("shop.lower went over", "update_cpu_ms = 400");
-            assertThat(lasting(cluster, 2, "update/shop/checked", "{\"n\": " + SLOW + "}").code()).isEqualTo("over_budget");
+            assertThat(lasting(cluster, 1, "update/shop/lower", SLOW).message())
+                    .contains("shop.lower went over", "update_cpu_ms = 400");
+            assertThat(lasting(cluster, 2, "update/shop/checked", "{\"n\": " + SLOW + "}")
+                            .code())
+                    .isEqualTo("over_budget");
             cluster.succeed(0, "update/shop/later", SLOW, "Idempotency-Key", "slow");
             cluster.succeed(0, "update/shop/later", "5", "Idempotency-Key", "quick");
             eventually("the message behind it is handled", () -> done(cluster, -5) == 5);
@@ -61,31 +68,45 @@ class StalledUpdatesTest {
             long givenUp = count(cluster, "runs_given_up", leader);
             cluster.nodes.kill(leader);
             assertThat(lasting(cluster, heir, "update/shop/lower", SLOW).code()).isEqualTo("over_budget");
-            assertThat(count(cluster, "runs_given_up", leader)).as("runs that the others gave up").isEqualTo(givenUp);
+            assertThat(count(cluster, "runs_given_up", leader))
+                    .as("runs that the others gave up")
+                    .isEqualTo(givenUp);
 
             cluster.nodes.start(leader);
             cluster.nodes.awaitReady(TestCluster.PATIENCE);
             cluster.admin().deploy(jar("n"), 1);
-            assertThat(cluster.succeed(heir, "update/shop/lower", SLOW).body().path("result").asText()).isEqualTo(SLOW);
+            assertThat(cluster.succeed(heir, "update/shop/lower", SLOW)
+                            .body()
+                            .path("result")
+                            .asText())
+                    .isEqualTo(SLOW);
         }
     }
 
     @Test
     void anUpdateThatWasRunningWhenItsLeaderEndedIsNotHandedToTheNext() throws IOException {
-        try (var cluster = TestCluster.start(TestCluster.plan(1, 3).withLimits(LIMITS.with(Limit.UPDATE_CPU_MS, 60_000)), dir)) {
+        try (var cluster =
+                TestCluster.start(TestCluster.plan(1, 3).withLimits(LIMITS.with(Limit.UPDATE_CPU_MS, 60_000)), dir)) {
             cluster.admin().deploy(jar(LOWER), 1);
             cluster.succeed(0, "update/shop/lower", "3");
-int leader = leaderOf(cluster);
-int door = (leader + 2) % 3;
-var answer = CompletableFuture.supplyAsync(() -> lasting(cluster, door, "update/shop/lower", "40000"), Thread::startVirtualThread);
-eventually("the others hear of the long run", () -> cluster.admin().status().stream()
- .allMatch(status -> status.member().node() == leader || status.json().at("/gauges/quarantined_calls").asInt() > 0));
-assertThat(cluster.get(leader, "/v1/health").statusCode()).isEqualTo(200);
+            int leader = leaderOf(cluster);
+            int door = (leader + 2) % 3;
+            var answer = CompletableFuture.supplyAsync(
+                    () -> lasting(cluster, door, "update/shop/lower", SLOW), Thread::startVirtualThread);
+            eventually(
+                    "the others hear of the long run",
+                    () -> cluster.admin().status().stream()
+                            .allMatch(status -> status.member().node() == leader
+                                    || status.json()
+                                                    .at("/gauges/quarantined_calls")
+                                                    .asInt()
+                                            > 0));
+            assertThat(cluster.get(leader, "/v1/health").statusCode()).isEqualTo(200);
 
-cluster.nodes.kill(leader);
+            cluster.nodes.kill(leader);
 
-assertThat(answer.join().message()).contains("when its node fell silent");
-cluster.succeed(door, "update/shop/lower", "4");
+            assertThat(answer.join().message()).contains("when its node fell silent");
+            cluster.succeed(door, "update/shop/lower", "4");
         }
     }
 
@@ -94,21 +115,33 @@ cluster.succeed(door, "update/shop/lower", "4");
         var last = new TestCluster.Result[1];
         eventually(call + " is answered for good", () -> {
             last[0] = cluster.call(node, call, argument);
-            return !List.of("unavailable", "deadline", "overloaded", "outcome_unknown").contains(last[0].code());
+            return !List.of("unavailable", "deadline", "overloaded", "outcome_unknown")
+                    .contains(last[0].code());
         });
         return last[0];
     }
 
     private static int done(TestCluster cluster, int key) {
-        return cluster.succeed(0, "read/shop/done", "" + key, "Stillframe-Consistency", "fresh").body().path("result").asInt();
+        return cluster.succeed(0, "read/shop/done", "" + key, "Stillframe-Consistency", "fresh")
+                .body()
+                .path("result")
+                .asInt();
     }
 
     private static int leaderOf(TestCluster cluster) {
         eventually("there is a leader", () -> cluster.admin().status().stream().anyMatch(NodeStatus::isLeader));
-        return cluster.admin().status().stream().filter(NodeStatus::isLeader).findAny().orElseThrow().member().node();
+        return cluster.admin().status().stream()
+                .filter(NodeStatus::isLeader)
+                .findAny()
+                .orElseThrow()
+                .member()
+                .node();
     }
 
     private static long count(TestCluster cluster, String counter, int except) {
-        return cluster.admin().status().stream().filter(status -> status.member().node() != except).mapToLong(status -> status.json().at("/counters/" + counter).asLong()).sum();
+        return cluster.admin().status().stream()
+                .filter(status -> status.member().node() != except)
+                .mapToLong(status -> status.json().at("/counters/" + counter).asLong())
+                .sum();
     }
 }

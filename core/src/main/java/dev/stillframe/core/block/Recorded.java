@@ -1,6 +1,5 @@
 package dev.stillframe.core.block;
 
-import java.util.HexFormat;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.call.Code;
@@ -23,6 +22,7 @@ import dev.stillframe.core.wire.HeapBytes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,7 +80,7 @@ public record Recorded(long height, long stamp, byte[] digest, byte[] updates, b
         return Json.object(out -> {
             out.writeNumberField("height", height);
             out.writeStringField("stamp", Long.toString(stamp));
-out.writeStringField("digest", HexFormat.of().formatHex(digest));
+            out.writeStringField("digest", HexFormat.of().formatHex(digest));
             writePlacement(others, out);
             for (boolean calls : new boolean[] {true, false}) {
                 out.writeArrayFieldStart(calls ? "updates" : "messages");

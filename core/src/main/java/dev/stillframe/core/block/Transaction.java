@@ -1,11 +1,11 @@
 package dev.stillframe.core.block;
 
-import dev.stillframe.core.state.Draft;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.ledger.Overlay;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Letter;
+import dev.stillframe.core.state.Draft;
 import dev.stillframe.core.state.Entry;
 import dev.stillframe.core.state.Rows;
 import dev.stillframe.core.state.WritableRows;
@@ -36,7 +36,7 @@ public final class Transaction implements WritableRows {
     private int deletes;
     private long bytes;
     private long addedBytes;
-private long loggedBytes;
+    private long loggedBytes;
     private long rowsTouched;
     private long writeCount;
     private long ids;
@@ -85,12 +85,16 @@ private long loggedBytes;
     }
 
     /** About the most that its writes and messages take in the log. */
-long loggedBytes() { return loggedBytes; }
+    long loggedBytes() {
+        return loggedBytes;
+    }
 
-/** False in a block of format 1, whose log entry held no writes. */
-boolean isLogged() { return !(state instanceof Draft); }
+    /** False in a block of format 1, whose log entry held no writes. */
+    boolean isLogged() {
+        return !(state instanceof Draft);
+    }
 
-long writeCount() {
+    long writeCount() {
         return writeCount;
     }
 
@@ -138,7 +142,7 @@ long writeCount() {
         addedBytes += key.length + HeapBytes.of(value.length);
         bytes += key.length + value.length;
         loggedBytes += key.length + value.length + Range.ROW_OVERHEAD_BYTES;
-writes.put(key, value);
+        writes.put(key, value);
     }
 
     @Override
@@ -153,7 +157,7 @@ writes.put(key, value);
         addedBytes += posting.letter().bytes();
         bytes += posting.letter().bytes();
         loggedBytes += posting.letter().bytes() + Range.ROW_OVERHEAD_BYTES;
-postings.add(posting);
+        postings.add(posting);
     }
 
     long nextId(int group, Topology topology) {

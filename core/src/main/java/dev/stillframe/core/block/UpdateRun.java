@@ -1,6 +1,5 @@
 package dev.stillframe.core.block;
 
-import dev.stillframe.core.call.Code;
 import dev.stillframe.api.Callback;
 import dev.stillframe.api.Caller;
 import dev.stillframe.api.Pending;
@@ -12,6 +11,7 @@ import dev.stillframe.api.UpdateMethod;
 import dev.stillframe.core.app.Allowance;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Json;
 import dev.stillframe.core.call.Result;
@@ -44,9 +44,9 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Update} of one run of an update. It changes only its {@link Transaction}. */
 final class UpdateRun extends Run implements Update {
     /** Its block must cross a link in one batch. The default limit on allocation allows no more either. */
-private static final long MOST_LOGGED_BYTES = 64 << 20;
+    private static final long MOST_LOGGED_BYTES = 64 << 20;
 
-private final Task task;
+    private final Task task;
     private final Transaction transaction;
     private final Answers answers;
     private final long time;
@@ -259,9 +259,12 @@ private final Task task;
     private boolean isWithinLimits() {
         Limit passed = refusal == null ? passedLimit() : null;
         if (passed != null) {
-            refusal = Budget.over(passed, limits, path()); }
-else if (refusal == null && transaction.isLogged() && transaction.loggedBytes() > MOST_LOGGED_BYTES) {
-refusal = new Failure(Code.OVER_BUDGET, path() + " writes more than the " + (MOST_LOGGED_BYTES >> 20) + " MiB that one update may"); }
+            refusal = Budget.over(passed, limits, path());
+        } else if (refusal == null && transaction.isLogged() && transaction.loggedBytes() > MOST_LOGGED_BYTES) {
+            refusal = new Failure(
+                    Code.OVER_BUDGET,
+                    path() + " writes more than the " + (MOST_LOGGED_BYTES >> 20) + " MiB that one update may");
+        }
         return refusal == null;
     }
 

@@ -29,9 +29,10 @@ public enum Limit {
     QUEUED_MESSAGE_BYTES(16 << 20, "their size"),
     FAILED_MESSAGE_HEAP_PERCENT(5, "the share of the heap for failed messages that wait for an operator"),
     BLOCK_INTERVAL_MS(5, "the least time between a group's blocks"),
-    CROWDED_UPDATES(250, "overlapping updates a second, in the whole cluster, that make a crowd"),
-CROWDED_BLOCK_INTERVAL_MS(20, "the least time between blocks while there is a crowd that does not wait for its answers"),
-    
+    CROWDED_UPDATES(120, "overlapping updates a second, in the whole cluster, that make a crowd"),
+    CROWDED_BLOCK_INTERVAL_MS(
+            20, "the least time between blocks while there is a crowd that does not wait for its answers"),
+
     CHECKPOINT_BYTES(32 << 20, "the least that is logged or changed between checkpoints");
 
     private final long defaultValue;

@@ -73,9 +73,11 @@ public final class Ledger {
         return unappliedBytes;
     }
 
-    public void noteDamage() { damaged = true; }
+    public void noteDamage() {
+        damaged = true;
+    }
 
-/** Whether the state has been found to differ from what the log says, since the last {@link #reset}. */
+    /** Whether the state has been found to differ from what the log says, since the last {@link #reset}. */
     public boolean isDamaged() {
         return damaged;
     }

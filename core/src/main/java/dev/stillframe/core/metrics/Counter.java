@@ -40,7 +40,7 @@ public enum Counter {
     RUNS_GIVEN_UP("runs of updates that passed the limit on processor time"),
     BLOCKS_REPRODUCED("blocks whose updates this follower ran, to check its leader"),
     CROWDED_BLOCKS("blocks that this leader cut at the longer interval"),
-DISPUTES("blocks of this leader's that a follower computed differently"),
+    DISPUTES("blocks of this leader's that a follower computed differently"),
     BLOCKS_DISCARDED("blocks that this leader had to make again"),
     ELECTIONS_WON("elections that this replica won"),
     STATE_TRANSFERS("times that this replica took its state from a peer"),

@@ -14,7 +14,10 @@ final class Crowding {
     private static final long LEFT_ALONE_MICROS = 15_000_000;
 
     /** A group takes the others to be as busy as itself, but no more than this many. */
-private static final int MOST_ALIKE = 6;
+    private static final int MOST_ALIKE = 12;
+
+    /** A crowd asks for seals ahead, so all its updates seem to overlap other groups'. That counts for only so long. */
+    private static final long HEARSAY_MICROS = 10_000_000;
 
     private static final int SLOWED_PERCENT = 60;
 
@@ -32,6 +35,8 @@ private static final int MOST_ALIKE = 6;
     private boolean beganCrowded;
     private int arrivals;
     private int overlapping;
+    private int overlappingHere;
+    private long crowdedSince;
     private int arrivalsBefore;
     private long aloneUntil;
 
@@ -40,8 +45,8 @@ private static final int MOST_ALIKE = 6;
         this.horizon = horizon;
     }
 
-    /** {@code overlaps} says whether another update is still waiting for its reply. */
-    void arrived(boolean overlaps) {
+    /** Hears of an update, and whether another is under way in this group, or in any. */
+    void arrived(boolean overlapsHere, boolean overlapsAnywhere) {
         if (node.now() >= windowEndsAt) {
             state = node.now() < windowEndsAt + WINDOW_MICROS ? next() : State.CALM;
             if (state != State.CALM) {
@@ -52,17 +57,21 @@ private static final int MOST_ALIKE = 6;
             arrivalsBefore = arrivals;
             arrivals = 0;
             overlapping = 0;
+            overlappingHere = 0;
         }
         arrivals++;
-        overlapping += overlaps ? 1 : 0;
+        overlapping += overlapsHere || overlapsAnywhere ? 1 : 0;
+        overlappingHere += overlapsHere ? 1 : 0;
     }
 
     private State next() {
-long alike = Math.min(MOST_ALIKE, node.topology().groupNumbers().size());
+        long alike = Math.min(MOST_ALIKE, node.topology().groupNumbers().size());
         if (state == State.TRYING && wereSlowed()) {
             return leaveAlone();
         }
-        if (overlapping * alike * 1_000_000 / WINDOW_MICROS < node.limits().get(Limit.CROWDED_UPDATES)) {
+        crowdedSince = state == State.CROWDED ? crowdedSince : node.now();
+        int counted = node.now() - crowdedSince < HEARSAY_MICROS ? overlapping : overlappingHere;
+        if (counted * alike * 1_000_000 / WINDOW_MICROS < node.limits().get(Limit.CROWDED_UPDATES)) {
             return State.CALM;
         }
         return switch (state) {

@@ -1,6 +1,5 @@
 package dev.stillframe.core.propose;
 
-import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.block.BlockRun;
 import dev.stillframe.core.block.Item;
 import dev.stillframe.core.block.ReceiptIndex;
@@ -21,6 +20,7 @@ import dev.stillframe.core.link.Route;
 import dev.stillframe.core.message.Acknowledgements;
 import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Courier;
+import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.move.Mover;
 import dev.stillframe.core.move.Steps;
 import dev.stillframe.core.node.Node;
@@ -162,7 +162,9 @@ public final class Proposer {
             return;
         }
         if (forward.command() instanceof Command.Call) {
-            crowding.arrived(leading.replies().waitingCount() > 1);
+            crowding.arrived(
+                    leading.replies().waitingCount() > 1,
+                    leading.seals().wanted() > ledger.certified().stamp());
         }
         leading.backlog().add(bytes);
         turnstile.pass(() -> add(jobFor(ticket)));
@@ -382,7 +384,7 @@ public final class Proposer {
             pruneLater.run();
         } else {
             lastStamp = cut.stamp();
-node.counters().add(Counter.CROWDED_BLOCKS, horizon.isCrowded() ? 1 : 0);
+            node.counters().add(Counter.CROWDED_BLOCKS, horizon.isCrowded() ? 1 : 0);
             cut.whenDiscarded(pruneLater);
         }
         // A try may yet begin at the last block of the log, if those behind it are discarded.

@@ -1,11 +1,11 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.state.Scrub;
-import dev.stillframe.core.state.Chunks;
 import dev.stillframe.core.block.ReceiptIndex;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.state.Chunks;
+import dev.stillframe.core.state.Scrub;
 import dev.stillframe.core.work.Guard;
 import dev.stillframe.core.work.ServiceJobs;
 import java.util.Arrays;
@@ -17,22 +17,22 @@ import java.util.Arrays;
  */
 final class Upkeep {
     private static final long PERIOD_MICROS = 1_000_000;
-private static final long STILL_MICROS = 10_000_000;
+    private static final long STILL_MICROS = 10_000_000;
 
     /** Some ten milliseconds of work, after which other jobs have their turn. */
     private static final long STEP_BYTES = 2 << 20;
 
     private record Report(boolean indexed, boolean intact) {}
 
-private final Node node;
+    private final Node node;
     private final Ledger ledger;
     private final ServiceJobs jobs;
     private final ReceiptIndex index = new ReceiptIndex();
     private byte[] indexedRoot = {};
     private long dueAt;
     private long ranAt;
-private int chunk;
-private boolean running;
+    private int chunk;
+    private boolean running;
 
     Upkeep(Node node, Ledger ledger, ServiceJobs jobs) {
         this.node = node;
@@ -45,7 +45,7 @@ private boolean running;
     }
 
     @SuppressWarnings("ReferenceEquality") // A rebuilt ledger may have the same height with another state.
-void turn() {
+    void turn() {
         if (running || node.now() < dueAt) {
             return;
         }
@@ -55,9 +55,9 @@ void turn() {
             return;
         }
         running = true;
-ranAt = node.now();
-chunk = (chunk + 1) % Chunks.count(block.state());
-int scrubbed = chunk;
+        ranAt = node.now();
+        chunk = (chunk + 1) % Chunks.count(block.state());
+        int scrubbed = chunk;
 
         var view = new ReceiptIndex.View(block.state(), block.height(), block.height(), block.digest());
         jobs.submit(new ServiceJobs.Job<Report>() {
@@ -69,8 +69,10 @@ int scrubbed = chunk;
             @Override
             public void done(Report report) {
                 running = false;
-                if (!report.intact() && ledger.atHeight(block.height()) == block) { ledger.noteDamage(); }
-indexedRoot = report.indexed() ? block.header().root() : indexedRoot;
+                if (!report.intact() && ledger.atHeight(block.height()) == block) {
+                    ledger.noteDamage();
+                }
+                indexedRoot = report.indexed() ? block.header().root() : indexedRoot;
                 dueAt = report.indexed() ? dueAt : 0;
             }
         });

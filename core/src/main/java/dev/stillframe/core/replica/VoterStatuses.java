@@ -53,8 +53,11 @@ final class VoterStatuses {
         if (waitingFor != null) {
             warnings.add(waitingFor);
         }
-        if (replication.ledger.isDamaged() && node.topology().voting() == 1) { warnings.add("its state in memory does not match its hashes, and it has no peer to rebuild from: restart it"); }
-if (replication.applier.hasDiverged()) {
+        if (replication.ledger.isDamaged() && node.topology().voting() == 1) {
+            warnings.add(
+                    "its state in memory does not match its hashes, and it has no peer to rebuild from: restart it");
+        }
+        if (replication.applier.hasDiverged()) {
             warnings.add("its digest differed from its group's certificate, so it serves nothing until it has rebuilt");
         } else if (replication.applier.transfer().isFetching()) {
             warnings.add("it is taking its group's state from a peer");

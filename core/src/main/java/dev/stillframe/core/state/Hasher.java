@@ -1,11 +1,11 @@
 package dev.stillframe.core.state;
 
-import java.util.Arrays;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.Sha256;
 import java.security.DigestException;
 import java.security.MessageDigest;
+import java.util.Arrays;
 
 /**
  * Defines the tree's hashes. A tag keeps the three kinds apart.
@@ -56,20 +56,24 @@ final class Hasher {
     }
 
     /** Whether a node's contents still come to its hash. It changes nothing. */
-boolean matches(Subtree node) {
- if (node instanceof Inner inner) { gather(inner); } else {
-  Leaf leaf = node.asLeaf();
-  for (int i = 0; i < leaf.count(); i++) {
-   Blob blob = leaf.blob(i);
-   if (blob != null && !Arrays.equals(hashValue(blob.value(), 0, blob.value().length), blob.hash())) { return false; }
-  }
-  writePreimage(leaf);
- }
- sha256.update(preimage.buffer(), 0, preimage.size());
- return Arrays.equals(finish(), node.hash());
-}
+    boolean matches(Subtree node) {
+        if (node instanceof Inner inner) {
+            gather(inner);
+        } else {
+            Leaf leaf = node.asLeaf();
+            for (int i = 0; i < leaf.count(); i++) {
+                Blob blob = leaf.blob(i);
+                if (blob != null && !Arrays.equals(hashValue(blob.value(), 0, blob.value().length), blob.hash())) {
+                    return false;
+                }
+            }
+            writePreimage(leaf);
+        }
+        sha256.update(preimage.buffer(), 0, preimage.size());
+        return Arrays.equals(finish(), node.hash());
+    }
 
-/** Takes over the array. */
+    /** Takes over the array. */
     Blob blob(byte[] value) {
         Blob blob = new Blob(value, hashValue(value, 0, value.length).clone());
         allocatedBytes += blob.bytes();
@@ -100,9 +104,14 @@ boolean matches(Subtree node) {
         return bytes;
     }
 
-    private void gather(Inner inner) { Page.writeKeys(inner.page, preimage.truncate(0).u8(Subtree.INNER)); for (Subtree child : inner.children) { child.writeHash(preimage); } }
+    private void gather(Inner inner) {
+        Page.writeKeys(inner.page, preimage.truncate(0).u8(Subtree.INNER));
+        for (Subtree child : inner.children) {
+            child.writeHash(preimage);
+        }
+    }
 
-/** Brings an older version's preimage up to date, and returns the subtree's bytes. */
+    /** Brings an older version's preimage up to date, and returns the subtree's bytes. */
     private long patchPreimage(Inner inner, byte[] older) {
         long bytes = inner.unchangedBytes;
         for (int rest = inner.changed; rest != 0; rest &= rest - 1) {

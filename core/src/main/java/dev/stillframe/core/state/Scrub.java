@@ -13,7 +13,8 @@ public final class Scrub {
 
     /** Whether the nodes that start in one of a snapshot's {@link Chunks} still have their hashes. */
     public static boolean isIntact(Snapshot snapshot, int chunk) {
-        return new Scrub((long) chunk * Chunks.CHUNK_BYTES, (chunk + 1L) * Chunks.CHUNK_BYTES).isIntact(snapshot.root, 0);
+        return new Scrub((long) chunk * Chunks.CHUNK_BYTES, (chunk + 1L) * Chunks.CHUNK_BYTES)
+                .isIntact(snapshot.root, 0);
     }
 
     private boolean isIntact(Subtree node, long start) {

@@ -83,6 +83,9 @@ public final class Submissions {
     /** Until then, no command needs anything unless a leader changes. */
     private long reviewAt = Long.MAX_VALUE;
 
+    /** Some command has no leader to wait for, and is looked at in every turn. */
+    private boolean adrift;
+
     private long reviewedLeaders;
     private long sendAt;
     private long nextNumber;
@@ -155,7 +158,7 @@ public final class Submissions {
         open.put(next.number, next);
         counts[old.group]--;
         counts[group]++;
-        reviewAt = 0;
+        adrift = true;
     }
 
     public void receive(Redirect redirect) {
@@ -163,7 +166,7 @@ public final class Submissions {
         Submission submission = open.get(redirect.attempt().number());
         if (submission != null && redirect.term() > 0 && redirect.term() == submission.term) {
             submission.redirected = true;
-            reviewAt = 0;
+            adrift = true;
             submission.inDoubt &= !redirect.neverProposed();
         }
     }
@@ -180,9 +183,12 @@ public final class Submissions {
             due.forEach(this::review);
         }
         if (!open.isEmpty()
-                && (leaders.version() != reviewedLeaders || node.timers().isDue(reviewAt))) {
+                && (adrift
+                        || leaders.version() != reviewedLeaders
+                        || node.timers().isDue(reviewAt))) {
             reviewedLeaders = leaders.version();
             reviewAt = Long.MAX_VALUE;
+            adrift = false;
             unsent.clear();
             List.copyOf(open.values()).forEach(this::review);
             node.timers().wakeAt(reviewAt);
@@ -200,9 +206,11 @@ public final class Submissions {
             end(submission.number, timedOut(submission), 0);
             return;
         }
-        boolean withLeader = node.clock().isSet() && pursue(submission);
-        // One that has no leader to wait for is looked at in every turn.
-        reviewAt = Math.min(reviewAt, withLeader ? Math.min(submission.retryAt, submission.deadlineAt) : 0);
+        if (node.clock().isSet() && pursue(submission)) {
+            reviewAt = Math.min(reviewAt, Math.min(submission.retryAt, submission.deadlineAt));
+        } else {
+            adrift = true;
+        }
         node.timers().wakeAt(submission.deadlineAt);
     }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and that is reported.
 final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sink {
     /** A block may hold one update's 64 MiB of writes, beside its argument, its reply and its messages. */
-static final int MAX_BATCH_BYTES = 128 << 20;
+    static final int MAX_BATCH_BYTES = 128 << 20;
 
     private static final int MAX_BACKLOG_BYTES = 16 << 20;
     private static final int HANDSHAKE_TIMEOUT_S = 10;

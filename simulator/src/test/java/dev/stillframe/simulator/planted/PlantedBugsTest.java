@@ -17,12 +17,36 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Tests the simulator: each of these protocol bugs must make a seed fail. */
 class PlantedBugsTest {
     private static final List<PlantedBug> BUGS = List.of(
-new PlantedBug("A block enters the log though nobody has reproduced it", "reproduce/Panel.java", "if (hearing.reproduced ||", "if (!hearing.against.isEmpty() || hearing.reproduced ||"),
-new PlantedBug("The replies of a discarded block go out", "propose/Proposer.java", "spoilt.discarded();", "spoilt.logged();"),
-new PlantedBug("A block enters the log behind an entry that it was not run on", "propose/Pipeline.java", "if (spoilt || (product", "if ((product"),
-new PlantedBug("The index of receipts forgets the blocks of a new leader", "block/ReceiptIndex.java", "index.indexedHeight = index.certainHeight;", "index.indexedHeight = view.height();"),
-new PlantedBug("Receipts are forgotten before their time", "block/Receipts.java", "Bundle.timeOf(row.value()) >= before", "Bundle.timeOf(row.value()) < 0"),
-new PlantedBug("A follower that applies late skips the receipts and queues", "ledger/AppliedBlock.java", "steps.addFirst(block.internal);", ""),
+            new PlantedBug(
+                    "A block enters the log though nobody has reproduced it",
+                    "reproduce/Panel.java",
+                    "if (hearing.reproduced ||",
+                    "if (!hearing.against.isEmpty() || hearing.reproduced ||"),
+            new PlantedBug(
+                    "The replies of a discarded block go out",
+                    "propose/Proposer.java",
+                    "spoilt.discarded();",
+                    "spoilt.logged();"),
+            new PlantedBug(
+                    "A block enters the log behind an entry that it was not run on",
+                    "propose/Pipeline.java",
+                    "if (spoilt || (product",
+                    "if ((product"),
+            new PlantedBug(
+                    "The index of receipts forgets the blocks of a new leader",
+                    "block/ReceiptIndex.java",
+                    "index.indexedHeight = index.certainHeight;",
+                    "index.indexedHeight = view.height();"),
+            new PlantedBug(
+                    "Receipts are forgotten before their time",
+                    "block/Receipts.java",
+                    "Bundle.timeOf(row.value()) >= before",
+                    "Bundle.timeOf(row.value()) < 0"),
+            new PlantedBug(
+                    "A follower that applies late skips the receipts and queues",
+                    "ledger/AppliedBlock.java",
+                    "steps.addFirst(block.internal);",
+                    ""),
             new PlantedBug(
                     "A fresh read takes any frame",
                     "read/ReadTask.java",

@@ -1,6 +1,5 @@
 package dev.stillframe.simulator.scenario;
 
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -106,48 +106,52 @@ class DamagedReplicaTest {
     }
 
     @ParameterizedTest(name = "leader: {0}")
-@ValueSource(booleans = {false, true})
-void aRowThatNoUpdateReadsIsFoundOutToo(boolean leads) throws IllegalAccessException {
- Stage stage = new Stage(JAR, 1);
- stage.update(0, "shop.open", "{}").result();
- stage.runFor(1_500);
- Machine victim = stage.cluster.machine((stage.cluster.awaitLeader(0).node() + (leads ? 0 : 1)) % 3);
- rot(victim.replica(), "exactly 100", "exactly 999", Collections.newSetFromMap(new IdentityHashMap<>()));
+    @ValueSource(booleans = {false, true})
+    void aRowThatNoUpdateReadsIsFoundOutToo(boolean leads) throws IllegalAccessException {
+        Stage stage = new Stage(JAR, 1);
+        stage.update(0, "shop.open", "{}").result();
+        stage.runFor(1_500);
+        Machine victim = stage.cluster.machine((stage.cluster.awaitLeader(0).node() + (leads ? 0 : 1)) % 3);
+        rot(victim.replica(), "exactly 100", "exactly 999", Collections.newSetFromMap(new IdentityHashMap<>()));
 
- stage.runFor(15_000);
+        stage.runFor(15_000);
 
- assertThat(victim.replica().counters().get(Counter.REBUILDS)).isEqualTo(1);
- assertThat(stage.count(Counter.REBUILDS)).isEqualTo(1);
- assertThat(stage.read(victim.node(), "shop.get", "'balance'").outcome()).isEqualTo("'exactly 100'");
-}
+        assertThat(victim.replica().counters().get(Counter.REBUILDS)).isEqualTo(1);
+        assertThat(stage.count(Counter.REBUILDS)).isEqualTo(1);
+        assertThat(stage.read(victim.node(), "shop.get", "'balance'").outcome()).isEqualTo("'exactly 100'");
+    }
 
-@Test
-void aDamagedLeadersRefusalIsNotAcknowledgedEither() throws IllegalAccessException {
- Stage stage = new Stage(JAR, 1);
- stage.update(0, "shop.open", "{}").result();
- rot(stage.cluster.awaitLeader(0).replica(), "exactly 100", "exactly 999", Collections.newSetFromMap(new IdentityHashMap<>()));
+    @Test
+    void aDamagedLeadersRefusalIsNotAcknowledgedEither() throws IllegalAccessException {
+        Stage stage = new Stage(JAR, 1);
+        stage.update(0, "shop.open", "{}").result();
+        rot(
+                stage.cluster.awaitLeader(0).replica(),
+                "exactly 100",
+                "exactly 999",
+                Collections.newSetFromMap(new IdentityHashMap<>()));
 
- assertThat(stage.update(0, "shop.check", "{}").code()).isEqualTo("ok");
- assertThat(stage.count(Counter.REBUILDS)).isEqualTo(1);
-}
+        assertThat(stage.update(0, "shop.check", "{}").code()).isEqualTo("ok");
+        assertThat(stage.count(Counter.REBUILDS)).isEqualTo(1);
+    }
 
-@Test
-void withNoThirdReplicaTheDisputedUpdateIsRefusedAndOthersGoOn() throws IllegalAccessException {
- Stage stage = new Stage(JAR, 1);
- stage.update(0, "shop.open", "{}").result();
- Machine leader = stage.cluster.awaitLeader(0);
- stage.cluster.machine((leader.node() + 1) % 3).kill();
- rot(leader.replica(), "exactly 100", "exactly 999", Collections.newSetFromMap(new IdentityHashMap<>()));
+    @Test
+    void withNoThirdReplicaTheDisputedUpdateIsRefusedAndOthersGoOn() throws IllegalAccessException {
+        Stage stage = new Stage(JAR, 1);
+        stage.update(0, "shop.open", "{}").result();
+        Machine leader = stage.cluster.awaitLeader(0);
+        stage.cluster.machine((leader.node() + 1) % 3).kill();
+        rot(leader.replica(), "exactly 100", "exactly 999", Collections.newSetFromMap(new IdentityHashMap<>()));
 
- Stage.Reply disputed = stage.startUpdate(leader.node(), "shop.check", "{}", null);
+        Stage.Reply disputed = stage.startUpdate(leader.node(), "shop.check", "{}", null);
 
- assertThat(stage.await(disputed).message()).contains("no third could say which is right");
- assertThat(disputed.code()).isEqualTo("unavailable");
- assertThat(stage.update(leader.node(), "shop.open", "{}").code()).isEqualTo("ok");
- assertThat(stage.update(leader.node(), "shop.copy", "{}").outcome()).isEqualTo("'exactly 100'");
-}
+        assertThat(stage.await(disputed).message()).contains("no third could say which is right");
+        assertThat(disputed.code()).isEqualTo("unavailable");
+        assertThat(stage.update(leader.node(), "shop.open", "{}").code()).isEqualTo("ok");
+        assertThat(stage.update(leader.node(), "shop.copy", "{}").outcome()).isEqualTo("'exactly 100'");
+    }
 
-/** Overwrites a text in every page of state that can be reached from a replica, as bad memory might. */
+    /** Overwrites a text in every page of state that can be reached from a replica, as bad memory might. */
     private static void rot(Object owner, String text, String rotten, Set<Object> seen) throws IllegalAccessException {
         if (owner == null || !seen.add(owner)) {
             return;
