@@ -127,7 +127,9 @@ final class DrillCommand implements Callable<Integer> {
                                 ? List.of(Scenario.values())
                                 : names.stream().map(this::scenario).toList());
         ClusterFolder folder = Drill.plan(groups, replicas)
-                .withLimits(Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, CHECKPOINT_BYTES).with(Limit.REPRODUCE_ALL_MS, 0))
+                .withLimits(Limits.DEFAULTS
+                        .with(Limit.CHECKPOINT_BYTES, CHECKPOINT_BYTES)
+                        .with(Limit.REPRODUCE_ALL_MS, 0))
                 .create(Files.createTempDirectory("stillframe-drill"));
         narrate("the cluster is in " + folder.path() + ", which is kept unless the drill passes");
         Report report;

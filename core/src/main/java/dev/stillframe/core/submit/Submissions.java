@@ -34,7 +34,7 @@ public final class Submissions {
     private static final long SHUN_MICROS = 200_000;
 
     /** In a crowd, a leader gets each node's updates together, this long before the tick at which it would cut them anyway. */
-    private static final long LEAD_MICROS = 3_000;
+    private static final long LEAD_MICROS = 5_000;
 
     /** So many are worth a batch at any time, and would keep a leader busy past its tick. */
     private static final int BATCH = 128;
