@@ -65,7 +65,8 @@ public final class ClusterFile {
         Limits limits = Limits.DEFAULTS;
         for (Limit limit : Limit.values()) {
             if (table.has(limit.key())) {
-                limits = limits.with(limit, table.number(limit.key(), 1, maximum(limit)));
+                limits = limits.with(
+                        limit, table.number(limit.key(), limit == Limit.REPRODUCE_ALL_MS ? 0 : 1, maximum(limit)));
             }
         }
         RETIRED_LIMITS.stream().filter(table::has).forEach(key -> table.number(key, 1, Integer.MAX_VALUE));

@@ -121,7 +121,7 @@ final class Epochs implements AutoCloseable {
     }
 
     /**
-     * Puts the file's epoch into effect. New nodes run before anyone counts on them, and a new group has a leader, since
+     * Puts the file's epoch into effect. New nodes run before anyone counts on them, and a new group is ready, since
      * from then on the replies of every group wait for its seals.
      */
     void carryOut() {
@@ -138,7 +138,12 @@ final class Epochs implements AutoCloseable {
             List<Integer> newGroups = topology().groupNumbers().stream()
                     .filter(group -> joining.containsAll(config().membersOf(group)))
                     .toList();
-            awaitSettled(newGroups);
+            awaitAll(
+                    "new groups to be ready",
+                    newGroups.stream()
+                            .flatMap(group -> config().membersOf(group).stream())
+                            .toList(),
+                    NodeStatus::isReady);
         }
         announce();
         awaitAll("new nodes to be ready", joining, NodeStatus::isReady);

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a cluster on this machine, with one {@code stillframe node} process for each node. Thread-safe. */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(15);
+    private static final Duration START_PATIENCE = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final int LOG_TAIL_BYTES = 2_000;
     private static final int SMALLEST_CROWD = 32;
@@ -127,8 +128,9 @@ public final class LocalCluster implements AutoCloseable {
         return admin;
     }
 
-    /** Reads the cluster file again, and starts the nodes that a command has added since. Returns those. */
-    public synchronized List<Member> follow() {
+    /** Reads the cluster file again, and starts the nodes that a command has added since, one by one. Returns those.
+     * For one thread at a time. */
+    public List<Member> follow() {
         ClusterConfig before = folder.config();
         ClusterFolder now = ClusterFolder.open(folder.path());
         if (now.config().topology().epoch() == before.topology().epoch()) {
@@ -145,9 +147,18 @@ public final class LocalCluster implements AutoCloseable {
                 kill(member.node());
             }
             start(member.node());
+            awaitListening(member);
         }
         seatCrowd();
         return added;
+    }
+
+    /** A JVM's start takes a core or two, and many at once would take those of the nodes that serve. */
+    private void awaitListening(Member member) {
+        long deadline = System.nanoTime() + START_PATIENCE.toNanos();
+        while (isRunning(member.node()) && admin.status(member.node()).isDown() && System.nanoTime() - deadline < 0) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
     }
 
     /** Starts or restarts a node that is not running, and does not wait for it. */
