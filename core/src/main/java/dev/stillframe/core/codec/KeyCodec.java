@@ -84,6 +84,11 @@ public abstract class KeyCodec {
         return value.type.getSimpleName();
     }
 
+    /** The constants of each enum in the key. Its bytes hold their places. */
+    public List<List<String>> constants() {
+        return List.of();
+    }
+
     abstract void encode(Object key, Encoder out);
 
     /** An object that is equal for equal keys, and whose {@code equals} and {@code hashCode} are not service code. */

@@ -118,6 +118,11 @@ abstract class NumberKey extends KeyCodec {
         }
 
         @Override
+        public List<List<String>> constants() {
+            return List.of(constants.names.all());
+        }
+
+        @Override
         public String layout() {
             return "enum " + constants.names.all().stream().findFirst().orElse("");
         }

@@ -64,6 +64,13 @@ final class RecordKey extends KeyCodec {
     }
 
     @Override
+    public List<List<String>> constants() {
+        return Arrays.stream(components)
+                .flatMap(component -> component.constants().stream())
+                .toList();
+    }
+
+    @Override
     public String layout() {
         return names + Arrays.stream(components).map(KeyCodec::layout).toList().toString();
     }

@@ -6,6 +6,7 @@ import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.catalog.Homes;
 import dev.stillframe.core.catalog.Jars;
+import dev.stillframe.core.catalog.LeftKeys;
 import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.catalog.Placement;
 import dev.stillframe.core.catalog.Release;
@@ -119,7 +120,12 @@ final class DeployJob implements Job {
     private void activate(Cut cut, Placement placement) {
         Rows state = cut.run().state();
         Leftovers before = Leftovers.of(state);
-        Leftovers after = before.after(cut.run().catalog().placementOf(release.application()), placement, state);
+        Placement deployed = cut.run().catalog().placementOf(release.application());
+        Leftovers after = before.after(deployed, placement, state);
+        LeftKeys.forget(cut.writes(), placement, before.tablesFoundBy(placement));
+        if (deployed != null) {
+            LeftKeys.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
+        }
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));
         }

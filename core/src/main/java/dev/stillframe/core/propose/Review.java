@@ -4,6 +4,7 @@ import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Homes;
+import dev.stillframe.core.catalog.LeftKeys;
 import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.catalog.PastReleases;
 import dev.stillframe.core.catalog.Placement;
@@ -104,6 +105,7 @@ final class Review {
 
     private void checkLeftovers() {
         Leftovers leftovers = Leftovers.of(state);
+        obstacles.addAll(LeftKeys.obstacles(state, next, leftovers.tablesFoundBy(next)));
         for (Leftovers.Table table : leftovers.tablesFoundBy(next)) {
             if (table.dropped()) {
                 obstacles.add(table + ": is half deleted; first finish with `stillframe drop " + table + "`");

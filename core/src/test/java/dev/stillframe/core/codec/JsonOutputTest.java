@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.core.JsonParser;
 import dev.stillframe.core.call.Json;
 import dev.stillframe.core.codec.Samples.Everything;
+import java.time.Instant;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -45,5 +46,16 @@ class JsonOutputTest {
                 }
             }
         }));
+    }
+
+    @Property(seed = "3", tries = 2000)
+    void anInstantHasItsOwnText(@ForAll long seed) {
+        var random = new Random(seed);
+        int nanos = random.nextInt(1_000_000_000);
+        var instant = Instant.ofEpochSecond(
+                (random.nextLong() >> random.nextInt(20, 64)) * 30,
+                nanos - nanos % (int) Math.pow(1000, random.nextInt(4)));
+        assertThat(Samples.codec(Instant.class).toJson(instant))
+                .isEqualTo(Json.value(out -> out.writeString(instant.toString())));
     }
 }

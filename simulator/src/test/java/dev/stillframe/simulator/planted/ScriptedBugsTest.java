@@ -90,6 +90,54 @@ class ScriptedBugsTest {
                     "aGroupThatWasDownFindsTheShardWithoutItsOldGroup"),
             new Case(
                     new PlantedBug(
+                            "The last rows of a table are not read again",
+                            "propose/Reread.java",
+                            "rows -> !rows.isEmpty(),",
+                            "rows -> rows.size() == PAGE_ROWS,"),
+                    "StoredDataTest",
+                    "oneRowAmongManyKeepsOutAVersionThatCannotReadIt"),
+            new Case(
+                    new PlantedBug(
+                            "A field that returns is taken for a new one",
+                            "codec/Evolution.java",
+                            "return codec instanceof EnumCodec ||",
+                            "return"),
+                    "StoredDataTest",
+                    "oneRowAmongManyKeepsOutAVersionThatCannotReadIt"),
+            new Case(
+                    new PlantedBug(
+                            "A deployment does not read messages again",
+                            "propose/Reread.java",
+                            "if (next.program().mayRefuseMessagesOf(this.deployed))",
+                            "if (next == null)"),
+                    "StoredDataTest",
+                    "soDoesATimer"),
+            new Case(
+                    new PlantedBug(
+                            "A constructor is not tried without its new fields",
+                            "codec/Evolution.java",
+                            "components[field.index()] = field.absent()",
+                            "field.absent()"),
+                    "StoredDataTest",
+                    "aNewFieldMayNotBeRequiredEvenIfNothingIsStoredYet"),
+            new Case(
+                    new PlantedBug(
+                            "A row that was unreadable before keeps out a fix",
+                            "propose/Reread.java",
+                            "old == null || whyUnreadable(stored, old) == null",
+                            "reason != null"),
+                    "StoredDataTest",
+                    "aRowThatIsUnreadableAlreadyKeepsOutNoFix"),
+            new Case(
+                    new PlantedBug(
+                            "A removed table forgets its key's constants",
+                            "catalog/LeftKeys.java",
+                            "state.put(key, row.toBytes());",
+                            ""),
+                    "StoredDataTest",
+                    "aTableReturnsOnlyWithTheOrderOfItsKeysConstants"),
+            new Case(
+                    new PlantedBug(
                             "A failed message is not kept",
                             "message/FailedMessages.java",
                             "state.put(failed.key(), row);",

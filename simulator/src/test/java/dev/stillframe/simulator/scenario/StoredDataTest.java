@@ -1,0 +1,91 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.call.Failure;
+import org.junit.jupiter.api.Test;
+
+/** A deployment is judged by all that earlier versions have stored, in every group. */
+class StoredDataTest {
+    private static final String GOLD = "record User(int id, Tier tier) {} enum Tier { GOLD }";
+    private static final String PLAIN = "record User(int id) {}";
+    private static final String BASIC = "record User(int id, Tier tier) {} enum Tier { BASIC }";
+
+    private final Stage stage = new Stage(shop(GOLD), 2);
+
+    @Test
+    void oneRowAmongManyKeepsOutAVersionThatCannotReadIt() {
+        stage.update(0, "users.put", "{\"id\": 99999, \"tier\": \"GOLD\"}").result();
+        stage.cluster.deploy(shop(PLAIN + """
+                @Exposed public static void fill(Update cx) { for (int i = 0; i < 2500; i++) put(cx, new User(i)); }
+                """), 1);
+        stage.update(0, "users-0.fill", "{}").result();
+        stage.update(0, "users-1.fill", "{}").result();
+
+        assertThat(refusalOf(shop(BASIC))).contains("users.users: cannot read a row", "Tier has no \"GOLD\"");
+
+        stage.update(0, "users.put", "{\"id\": 99999}").result();
+        stage.cluster.deploy(shop(BASIC), 1);
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void soDoesATimer() {
+        stage.update(0, "users.later", "{\"id\": 1, \"tier\": \"GOLD\"}").result();
+        stage.cluster.deploy(shop(PLAIN), 1);
+
+        assertThat(refusalOf(shop(BASIC))).contains("users.put: cannot read a message");
+    }
+
+    @Test
+    void aNewFieldMayNotBeRequiredEvenIfNothingIsStoredYet() {
+        String required =
+                "record User(int id, Tier tier, int age) { User { if (age < 18) throw new Rejected(\"no\"); } }";
+
+        assertThat(refusalOf(shop(required + "enum Tier { GOLD }"))).contains("refuses a value without [age]");
+    }
+
+    @Test
+    void aRowThatIsUnreadableAlreadyKeepsOutNoFix() {
+        String fickle = "record User(int id, Tier tier) { User { if (id == 3) throw new Rejected(\"no\"); id++; } }";
+        String spoil = "@Exposed public static void spoil(Update cx) { put(cx, new User(2, null)); }";
+        stage.cluster.deploy(shop(fickle + spoil + "enum Tier { GOLD }"), 1);
+        stage.update(0, "users-0.spoil", "{}").result();
+
+        stage.cluster.deploy(shop(fickle.replace("id++;", "") + "enum Tier { GOLD }"), 1);
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void aTableReturnsOnlyWithTheOrderOfItsKeysConstants() {
+        String sizes = GOLD + """
+                enum Size { %s }
+                static final Table<Size, Integer> SIZES = Table.of("sizes", Size.class, Integer.class);
+                @Exposed public static void count(Update cx) { cx.put(SIZES, Size.M, 1); }
+                """;
+        stage.cluster.deploy(shop(sizes.formatted("S, M")), 1);
+        stage.update(0, "users-1.count", "{}").result();
+        stage.cluster.deploy(shop(GOLD), 1);
+
+        assertThat(refusalOf(shop(sizes.formatted("S, L, M")))).contains("users.sizes", "[S, M]");
+        stage.cluster.deploy(shop(sizes.formatted("S, M, L")), 1);
+    }
+
+    private String refusalOf(byte[] jar) {
+        return stage.cluster.tryDeploy(0, jar, 1) instanceof Failure failure ? failure.message() : "accepted";
+    }
+
+    private static byte[] shop(String members) {
+        return TestJars.compile("""
+                @Application(name = "shop", services = Users.class) @Service(name = "users", shards = 2) class Users {
+                    %s
+                    static final Table<Integer, User> USERS = Table.of("users", Integer.class, User.class);
+                    @Exposed public static void put(Update cx, User user) { cx.put(USERS, user.id(), user); }
+                    @Exposed public static void later(Update cx, User user) {
+                        cx.sendAt(cx.now().plusSeconds(3600), Users::put, user);
+                    }
+                }
+                """.formatted(members.replace("User(int id", "User(@ShardKey int id")));
+    }
+}
