@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.stillframe.examples.feed.People.Following;
 import dev.stillframe.examples.feed.People.Person;
 import dev.stillframe.examples.feed.Posts.Draft;
-import dev.stillframe.examples.feed.Posts.Id;
 import dev.stillframe.examples.feed.Posts.Like;
 import dev.stillframe.examples.feed.Timelines.Entry;
 import dev.stillframe.testkit.StillframeTest;
@@ -25,7 +24,7 @@ class FeedTest {
     void aTimelineHasWhatIsFollowedWithNamesAndLikes(TestCluster cluster) {
         cluster.update(People::name, new Person(1, "ann"));
         cluster.update(People::follow, new Following(READER, Set.of(1L, 2L)));
-        Id first = cluster.update(Posts::publish, new Draft(1, "first"));
+        Posts.Id first = cluster.update(Posts::publish, new Draft(1, "first"));
         cluster.update(Posts::publish, new Draft(3, "unfollowed"));
         cluster.update(Posts::publish, new Draft(2, "second"));
         cluster.update(Posts::like, new Like(1, first.number(), READER));
