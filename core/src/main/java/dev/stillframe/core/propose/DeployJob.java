@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One group's half of a deployment: storing a jar, or making it the release that the group runs. */
 final class DeployJob implements Job {
+    /** A reply that says why must reach the deployer before it stops waiting. */
+    private static final long REPLY_MICROS = 2_000_000;
+
     private final Leading leading;
     private final Rereads rereads;
     private final Ticket ticket;
@@ -47,7 +50,8 @@ final class DeployJob implements Job {
             return false;
         }
         Placement placement = leading.catalogs().placement(release);
-        if (ticket.deadlineAt() <= leading.node().now() || Jars.find(cut.run().state(), release) == null) {
+        long givingUpAt = ticket.deadlineAt() - (rereads.isReading(release) ? REPLY_MICROS : 0);
+        if (givingUpAt <= leading.node().now() || Jars.find(cut.run().state(), release) == null) {
             cut.refuse(
                     ticket,
                     new Failure(
