@@ -7,7 +7,6 @@ import dev.stillframe.api.Service;
 import dev.stillframe.api.ShardKey;
 import dev.stillframe.examples.feed.Posts.Body;
 import dev.stillframe.examples.feed.Posts.Heading;
-import dev.stillframe.examples.feed.Posts.Id;
 import dev.stillframe.examples.feed.Posts.Latest;
 import java.time.Instant;
 import java.util.Comparator;
@@ -22,7 +21,7 @@ public final class Timelines {
     /** So that one busy author cannot fill a timeline. */
     static final int MOST_OF_ONE_AUTHOR = 3;
 
-    public record Entry(Id id, String author, Instant at, String text, int likes) {}
+    public record Entry(Posts.Id id, String author, Instant at, String text, int likes) {}
 
     private Timelines() {}
 
@@ -37,9 +36,9 @@ public final class Timelines {
                 .sorted(Comparator.comparing(Heading::at).reversed())
                 .limit(LENGTH)
                 .toList();
-        List<Id> ids = newest.stream().map(Heading::id).toList();
+        List<Posts.Id> ids = newest.stream().map(Heading::id).toList();
         Pending<List<String>> askedNames =
-                cx.askEach(People::nameOf, ids.stream().map(Id::author).toList());
+                cx.askEach(People::nameOf, ids.stream().map(Posts.Id::author).toList());
         List<Body> bodies = cx.askEach(Posts::body, ids).get();
         List<String> names = askedNames.get();
         return IntStream.range(0, ids.size())
