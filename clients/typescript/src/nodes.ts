@@ -54,15 +54,16 @@ export class Nodes {
   /** If every node is being avoided, picks the one whose time is up soonest. */
   pick(): Node {
     const node =
-      this.pickBeside() ??
+      this.#next(this.#readers) ??
+      this.#next(this.#others) ??
       [...this.#known.values()].reduce((best, each) => (each.avoidedUntil < best.avoidedUntil ? each : best));
     this.#avoid(node, node.penaltyMs);
     return node;
   }
 
-  /** Another node that is not being avoided, if there is one. */
-  pickBeside(busy?: Node): Node | undefined {
-    return this.#next(this.#readers, busy) ?? this.#next(this.#others, busy);
+  /** Another node that is not being avoided, if there is one. Other nodes would only pass a read on to the readers. */
+  pickBeside(busy: Node): Node | undefined {
+    return this.#next(this.#readers.every((reader) => reader === busy) ? this.#others : this.#readers, busy);
   }
 
   served(node: Node): void {
@@ -83,7 +84,7 @@ export class Nodes {
     this.#avoid(node, Math.max(node.penaltyMs, FIRST_PENALTY_MS));
   }
 
-  #next(line: readonly Node[], busy: Node | undefined): Node | undefined {
+  #next(line: readonly Node[], busy?: Node): Node | undefined {
     const now = this.#clockMs();
     for (let skipped = 0; skipped < line.length; skipped++) {
       const node = line[(this.#turn + skipped) % line.length];

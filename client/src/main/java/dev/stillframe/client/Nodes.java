@@ -74,7 +74,8 @@ final class Nodes {
 
     /** If every node is being avoided, picks the one whose time is up soonest. */
     synchronized Node pick() {
-        Node node = pickBeside(null);
+        Node node = next(readers, null);
+        node = node != null ? node : next(others, null);
         if (node == null) {
             long now = nanoClock.getAsLong();
             node = known.values().stream()
@@ -85,10 +86,9 @@ final class Nodes {
         return node;
     }
 
-    /** Another node that is not being avoided, if there is one. */
-    synchronized @Nullable Node pickBeside(@Nullable Node busy) {
-        Node reader = next(readers, busy);
-        return reader != null ? reader : next(others, busy);
+    /** Another node that is not being avoided, if there is one. Other nodes would only pass a read on to the readers. */
+    synchronized @Nullable Node pickBeside(Node busy) {
+        return next(readers.stream().allMatch(busy::equals) ? others : readers, busy);
     }
 
     synchronized void served(Node node) {

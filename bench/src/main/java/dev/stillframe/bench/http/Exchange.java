@@ -22,7 +22,7 @@ public interface Exchange {
     /**
      * Takes the response, whose array is reused once this returns.
      *
-     * @return false if the node turned away a call that another might have served
+     * @return false if the node turned away a call that another might have served, for another reason than load
      */
     boolean answered(int status, byte[] body, int length, long now);
 

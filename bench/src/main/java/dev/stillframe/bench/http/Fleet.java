@@ -58,7 +58,8 @@ public final class Fleet {
         this.tls = target.tls();
         Norm norm = new Norm();
         this.nodes = target.urls().stream()
-                .map(url -> new ConnectionPool(this, url, target.commonHeaders(url), new Standing(norm)))
+                .map(url -> new ConnectionPool(
+                        this, url, target.commonHeaders(url), new Standing(norm, this::hasNodesToSpare)))
                 .toList();
         this.line = IntStream.range(0, nodes.size())
                 .flatMap(server ->
@@ -98,10 +99,28 @@ public final class Fleet {
     }
 
     private int pick(long now) {
-        int server = draw(() -> line[random.nextInt(line.length)], now);
+        int server = draw(this::lessBusyOfTwo, now);
         boolean allShunned = nodes.get(server).standing().isShunned()
                 && preferred.stream().allMatch(node -> node.standing().isShunned());
         return allShunned ? draw(() -> random.nextInt(nodes.size()), now) : server;
+    }
+
+    private int lessBusyOfTwo() {
+        int one = line[random.nextInt(line.length)];
+        int other = line[random.nextInt(line.length)];
+        return nodes.get(other).standing().underWay()
+                        < nodes.get(one).standing().underWay()
+                ? other
+                : one;
+    }
+
+    /** To shun every node that is slow would make the rest slower. */
+    private boolean hasNodesToSpare() {
+        return 3
+                        * preferred.stream()
+                                .filter(node -> node.standing().isShunned())
+                                .count()
+                < preferred.size() - 1;
     }
 
     /** Draws again, where walking on to the next node would double the load on a bad node's neighbour. */

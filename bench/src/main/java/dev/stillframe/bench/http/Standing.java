@@ -1,5 +1,7 @@
 package dev.stillframe.bench.http;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * What a client can tell about one node from its own requests. A node that keeps a quick request waiting is passed
  * over while it stays silent. One that drops connections, or is slow or refuses far more than the rest, is shunned until
@@ -11,6 +13,7 @@ final class Standing {
     private static final long RELAPSE_NANOS = 2_000_000_000L;
 
     private final Norm norm;
+    private final BooleanSupplier dispensable;
     private int quickUnderWay;
     private long silentSince;
     private int missesInRow;
@@ -20,12 +23,18 @@ final class Standing {
     private long probeAt;
     private long restoredAt;
 
-    Standing(Norm norm) {
+    /** {@code dispensable} says whether the other nodes could take this one's share. */
+    Standing(Norm norm, BooleanSupplier dispensable) {
         this.norm = norm;
+        this.dispensable = dispensable;
     }
 
     boolean isShunned() {
         return shunned;
+    }
+
+    int underWay() {
+        return quickUnderWay;
     }
 
     boolean isSilent(long now) {
@@ -49,7 +58,7 @@ final class Standing {
             norm.addLatency(latencyNanos);
         }
         missesInRow = missed ? missesInRow + 1 : 0;
-        if (missed && norm.isUnlikely(missesInRow)) {
+        if (missed && norm.isUnlikely(missesInRow) && (!served || dispensable.getAsBoolean())) {
             shun(now);
         }
         norm.addOutcome(missed);

@@ -91,7 +91,8 @@ final class Request implements Exchange {
             }
         }
         end(reply, now);
-        return status == 200;
+        // A node that is overloaded is best left to shed its excess, since the others are no better off.
+        return status == 200 || status == 429;
     }
 
     @Override

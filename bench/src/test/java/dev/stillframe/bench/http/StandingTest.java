@@ -13,7 +13,7 @@ class StandingTest {
     private static final Exchange PAGE = new Page();
 
     private final Norm norm = new Norm();
-    private final Standing node = new Standing(norm);
+    private final Standing node = new Standing(norm, () -> true);
 
     private static void answer(Standing node, boolean served, long latencyMs, long nowMs) {
         node.asked(PAGE, (nowMs - latencyMs) * MS);
@@ -51,7 +51,7 @@ class StandingTest {
         var random = new SplittableRandom(1);
         Stream.generate(random::nextBoolean).limit(2000).forEach(norm::addOutcome);
         List<Standing> nodes =
-                Stream.generate(() -> new Standing(norm)).limit(20).toList();
+                Stream.generate(() -> new Standing(norm, () -> true)).limit(20).toList();
         for (int round = 0; round < 50; round++) {
             nodes.forEach(each -> answer(each, random.nextBoolean(), 5, 0));
         }
