@@ -2,6 +2,7 @@ package dev.stillframe.core.chain;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.ThreadMXBean;
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.cluster.Limits;
@@ -14,6 +15,7 @@ import dev.stillframe.core.metrics.Counters;
 import dev.stillframe.core.run.Arguments;
 import dev.stillframe.core.run.Budget;
 import dev.stillframe.core.sandbox.ServiceThread;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +29,8 @@ import java.util.SplittableRandom;
  */
 final class PagesBenchmark {
     private static final int PAGES = 1 << 18;
+
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     private PagesBenchmark() {}
 
@@ -56,19 +60,21 @@ final class PagesBenchmark {
             long began = System.nanoTime();
             long rows = counters.get(Counter.ROWS_READ);
             long readied = counters.get(Counter.ROWS_READIED);
+            long allocated = THREADS.getCurrentThreadAllocatedBytes();
             long bytes = 0;
             int count = 0;
             for (; System.nanoTime() - began < 1_000_000_000; count++) {
                 bytes += page(chains, tokens, pages.get(next++ % pages.size()));
             }
             System.out.printf(
-                    "%s, second %d: %.1f us a page, with %d rows (%d sought ahead) and %d bytes%n",
+                    "%s, second %d: %.1f us a page, with %d rows (%d sought ahead),  %d bytes of JSON and %d allocated%n",
                     Thread.currentThread().getName(),
                     second,
                     (System.nanoTime() - began) / 1e3 / count,
                     (counters.get(Counter.ROWS_READ) - rows) / count,
                     (counters.get(Counter.ROWS_READIED) - readied) / count,
-                    bytes / count);
+                    bytes / count,
+                    (THREADS.getCurrentThreadAllocatedBytes() - allocated) / count);
         }
     }
 

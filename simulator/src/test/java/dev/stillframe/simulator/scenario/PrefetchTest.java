@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** Rows that are readied for the calls of one {@code askEach} change only the time. */
-class LookaheadTest {
+class PrefetchTest {
     private static final String SOURCE = """
             @Application(name = "shop", services = {Items.class, Stock.class, Bins.class}) class Shop {}
 
@@ -74,15 +74,18 @@ class LookaheadTest {
                             ids.stream().map(id -> levels[id]).toList());
         }
         assertThat(Arrays.stream(levels).max().orElseThrow()).isGreaterThan(1);
+        assertThat(stage.count(Counter.ROWS_READIED)).isGreaterThan(3_000);
     }
 
     @Test
     void aWrongGuessAddsNoHeightAndFetchesNothing() {
-        stage.read(0, "items.page", List.of(1, 2)).result();
+        stage.repeat(0, "items.page", List.of(1, 2), "[0,0]");
+        long readied = stage.count(Counter.ROWS_READIED);
         long fetched = stage.count(Counter.ROWS_FETCHED);
 
         Stage.Reply page = stage.read(0, "items.page", List.of(-1, -2, -3));
 
+        assertThat(stage.count(Counter.ROWS_READIED) - readied).isEqualTo(3);
         assertThat(stage.count(Counter.ROWS_FETCHED)).isEqualTo(fetched);
         assertThat(page.outcome()).isEqualTo("[-1,-1,-1]");
         assertThat(page.body().get("heights")).hasSize(1);
@@ -92,7 +95,7 @@ class LookaheadTest {
     void callsBeginThoughTheirGroupsRunDifferentReleases() {
         stage.upgradeAllBut(0, TestJars.compile(SOURCE.replace("orElse(0)", "orElse(1)")));
 
-        for (int again = 0; again < 3; again++) {
+        for (int again = 0; again < 30; again++) {
             Stage.Reply counts = stage.read(0, "items.spread", List.of(1, 2, 3, 4, 5, 6, 7, 8));
 
             assertThat(counts.result().valueStream().map(count -> count.asInt()))
