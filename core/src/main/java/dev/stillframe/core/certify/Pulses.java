@@ -88,8 +88,10 @@ final class Pulses {
         follower.report = report;
         follower.reportedAt = node.now();
         follower.echo = report.echo() > 0 ? Math.max(follower.echo, report.echo()) : follower.echo;
-        countEchoes();
-        if (follower.pendingAt == LONG_AGO) {
+        long before = followedAt;
+countEchoes();
+if (followedAt > before) { tripMicros = node.now() - report.echo() - report.heldMicros(); }
+if (follower.pendingAt == LONG_AGO) {
             follower.pendingAt = report.askedAt();
             follower.pendingSince = horizon.pulseAt();
         }
@@ -121,7 +123,8 @@ final class Pulses {
         }
     }
 
-    long tripMicros() {
+    /** The round trip of the last echo that completed a majority. */
+long tripMicros() {
         return tripMicros;
     }
 
@@ -130,11 +133,7 @@ final class Pulses {
         Arrays.setAll(
                 echoes, replica -> replica == node.settings().replica() ? horizon.pulseAt() : followers[replica].echo);
         Arrays.sort(echoes);
-        long echoed = echoes[echoes.length - node.topology().majority()];
-        if (echoed > followedAt) {
-            followedAt = echoed;
-            tripMicros = node.now() - echoed;
-        }
+        followedAt = Math.max(followedAt, echoes[echoes.length - node.topology().majority()]);
         horizon.followed(followedAt);
         for (int replica = 0; replica < node.topology().replicas(); replica++) {
             Follower follower = followers[replica];

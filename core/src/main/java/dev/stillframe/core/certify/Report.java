@@ -11,11 +11,12 @@ import dev.stillframe.core.wire.Encoder;
  * @param start tells this run of the follower from earlier ones, whose monotonic clocks had other origins
  * @param askedAt the follower's monotonic clock, for the leader to echo
  * @param echo the leader's monotonic clock in its newest {@link Pulse}, or 0
+ * @param heldMicros how long ago that pulse arrived
  * @param eager whether it wants each certificate at once
  */
-public record Report(long term, Mark tip, long start, long askedAt, long echo, boolean eager) implements LinkMessage {
+public record Report(long term, Mark tip, long start, long askedAt, long echo, long heldMicros, boolean eager) implements LinkMessage {
     public static Report read(Decoder in) {
-        return new Report(in.varint(), Mark.read(in), in.i64(), in.varint(), in.varint(), in.bool());
+        return new Report(in.varint(), Mark.read(in), in.i64(), in.varint(), in.varint(), in.varint(), in.bool());
     }
 
     @Override
@@ -26,6 +27,6 @@ public record Report(long term, Mark tip, long start, long askedAt, long echo, b
     @Override
     public void write(Encoder out) {
         tip.write(out.varint(term));
-        out.i64(start).varint(askedAt).varint(echo).bool(eager);
+        out.i64(start).varint(askedAt).varint(echo).varint(heldMicros).bool(eager);
     }
 }

@@ -18,7 +18,8 @@ public final class Reporter {
     private final long start;
     private final ArrayDeque<Mark> waiting = new ArrayDeque<>();
     private @Nullable Pulse newest;
-    private boolean echoOwed;
+    private long newestAt;
+private boolean echoOwed;
     private boolean reportedEager;
     private long acknowledgedIndex;
     private long reportedHeight;
@@ -37,6 +38,7 @@ public final class Reporter {
                 || pulse.term() > newest.term()
                 || (pulse.term() == newest.term() && pulse.sentAt() > newest.sentAt())) {
             newest = pulse;
+newestAt = node.now();
         }
         echoOwed |= pulse.urgent();
         if (pulse.start() == start) {
@@ -98,6 +100,6 @@ public final class Reporter {
         reportedEager = horizon.isEager();
         echoOwed = false;
         long echo = joined && newest != null && newest.term() == term ? newest.sentAt() : 0;
-        node.send(leader, new Report(term, Mark.of(ledger.tip()), start, node.now(), echo, reportedEager));
+        node.send(leader, new Report(term, Mark.of(ledger.tip()), start, node.now(), echo, echo == 0 ? 0 : node.now() - newestAt, reportedEager));
     }
 }

@@ -59,10 +59,10 @@ final class Audience {
             listeners.values().removeIf(until -> until <= node.now());
             listeners.keySet().forEach(listener -> node.send(listener, table.whole()));
         }
-        // When the updates stop, every node soon shows the last of them.
+        // When the updates stop, every node that may be asked soon shows the last of them.
         boolean settled = table.wanted() > toldWanted && covered >= table.wanted();
         toldWanted = settled ? table.wanted() : toldWanted;
-        boolean urgent = settled || leaders.version() > toldLeaders;
+        boolean urgent = (settled && node.topology().readers().isEmpty()) || leaders.version() > toldLeaders;
         toldLeaders = leaders.version();
         for (int replica = 0; replica < node.topology().replicas(); replica++) {
             int follower = node.sibling(replica);

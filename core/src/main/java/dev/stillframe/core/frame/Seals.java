@@ -13,7 +13,7 @@ public final class Seals {
     /** How often a group with nothing to do seals. */
     public static final long IDLE_MICROS = 250_000;
 
-    /** Wishes that follow each other within this time are taken for a stream. */
+    /** Three wishes that follow each other within this time are a stream. One update that calls reads makes two. */
     private static final long STREAM_GAP_MICROS = 45_000;
 
     private static final int LEAST_INTERVALS_AHEAD = 6;
@@ -28,7 +28,8 @@ public final class Seals {
     private final Pace toSection;
     private final Pace toHubs;
     private long needed;
-    private boolean lone;
+    private long lastGap = Long.MAX_VALUE;
+private boolean lone;
     private long toldWanted;
     private long toldSeal;
     private int toldHub = Topology.NO_NODE;
@@ -73,7 +74,8 @@ public final class Seals {
             return;
         }
         long gap = stamp - needed;
-        boolean stream = gap <= STREAM_GAP_MICROS;
+        boolean stream = gap <= STREAM_GAP_MICROS && lastGap <= STREAM_GAP_MICROS;
+lastGap = gap;
         lone |= !stream && stamp > table.wanted();
         needed = stamp;
         table.want(stamp
