@@ -13,12 +13,12 @@ public final class Seals {
     /** How often a group with nothing to do seals. */
     public static final long IDLE_MICROS = 250_000;
 
-    /** Three wishes that follow each other within this time are a stream. One update that calls reads makes two. */
-    private static final long STREAM_GAP_MICROS = 45_000;
+    /** A wish is <em>lone</em> if no group has had one for this long. */
+private static final long QUIET_MICROS = 45_000;
 
-    private static final int LEAST_INTERVALS_AHEAD = 6;
+private static final int INTERVALS_AHEAD = 2;
 
-    private final Node node;
+private final Node node;
     private final Horizon horizon;
     private final SealTable table;
     private final Hold hold;
@@ -28,7 +28,7 @@ public final class Seals {
     private final Pace toSection;
     private final Pace toHubs;
     private long needed;
-    private long lastGap = Long.MAX_VALUE;
+    
 private boolean lone;
     private long toldWanted;
     private long toldSeal;
@@ -65,25 +65,16 @@ private boolean lone;
         return table.wanted();
     }
 
-    /**
-     * Asks every group to seal a stamp. In a stream of wishes it asks for the next few stamps as well, so that wishes
-     * ride on seals and all groups cut their blocks together.
-     */
-    public void want(long stamp) {
-        if (stamp <= needed) {
-            return;
-        }
-        long gap = stamp - needed;
-        boolean stream = gap <= STREAM_GAP_MICROS && lastGap <= STREAM_GAP_MICROS;
-lastGap = gap;
-        lone |= !stream && stamp > table.wanted();
-        needed = stamp;
-        table.want(stamp
-                + (stream
-                        ? Math.max(
-                                2 * gap, LEAST_INTERVALS_AHEAD * node.settings().blockIntervalMicros())
-                        : 0));
-    }
+/**
+ * Asks every group to seal a stamp. In a crowded cluster it asks for the next few stamps as well, so that wishes ride on
+ * seals and all groups cut their blocks together.
+ */
+public void want(long stamp) {
+if (stamp > needed) {
+needed = stamp;
+lone |= stamp - table.wanted() > QUIET_MICROS;
+table.want(stamp + (horizon.isCrowded() ? INTERVALS_AHEAD * horizon.blockIntervalMicros() : 0));
+} }
 
     public void receive(Ask ask) {
         table.want(ask.stamp());
@@ -146,8 +137,8 @@ lastGap = gap;
 
     private void gather(List<Integer> section, long covered, boolean urgent) {
         Topology topology = node.topology();
-        // The last round of a stream has no next one to carry its words.
-        boolean last = covered >= table.wanted() && settledWish < table.wanted();
+        // The last round that was wanted has no next one to carry its words. Readers listen for them.
+        boolean last = covered >= table.wanted() && settledWish < table.wanted() && topology.readers().isEmpty();
         settledWish = last ? table.wanted() : settledWish;
         if (toSection.take(table.sealedBy(topology.groupNumbers()), table.sealVersion(), urgent || last)) {
             toldWanted = table.wanted();
