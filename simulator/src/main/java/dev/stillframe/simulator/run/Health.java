@@ -1,5 +1,6 @@
 package dev.stillframe.simulator.run;
 
+import java.util.stream.IntStream;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.simulator.Machine;
@@ -86,7 +87,8 @@ final class Health implements Observer {
             }
         }
         calms.holdNow(now);
-        freezes.holdNow(cluster.machines().stream()
+        // A machine that has left the cluster file may still hold calls.
+freezes.holdNow(IntStream.range(0, cluster.topology().nodes()).mapToObj(cluster::machine)
                 .filter(Machine::isPaused)
                 .map(Machine::name)
                 .toList());

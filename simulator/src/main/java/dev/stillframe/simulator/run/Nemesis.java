@@ -1,5 +1,6 @@
 package dev.stillframe.simulator.run;
 
+import java.util.function.Consumer;
 import dev.stillframe.core.submit.Command;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.history.Span;
@@ -24,7 +25,8 @@ final class Nemesis implements Observer {
     private final DiskDamage damage;
     private final Operator operator;
     private final List<Circumstance> suspensions = new ArrayList<>();
-    private boolean outageOnAck;
+    private Consumer<Machine> onWake = _ -> {};
+private boolean outageOnAck;
     private boolean stopped;
 
     Nemesis(SimulatedCluster cluster, Plan plan, Health health, Coverage coverage, Dice dice) {
@@ -57,7 +59,9 @@ final class Nemesis implements Observer {
         health.reassess();
     }
 
-    List<Circumstance> circumstances() {
+    void onWake(Consumer<Machine> listener) { onWake = listener; }
+
+List<Circumstance> circumstances() {
         return List.copyOf(suspensions);
     }
 
@@ -272,14 +276,26 @@ final class Nemesis implements Observer {
         }));
         LinkFault cut = cutWithin(cluster.machines(), machines);
         long lengthMicros = faultMicros();
-        if (dice.chance(0.6)) {
-            cluster.network().add(cut);
-            after(lengthMicros + faultMicros(), () -> cluster.network().remove(cut));
-        }
-        after(lengthMicros, () -> machines.forEach(Machine::resume));
-    }
+        if (dice.chance(0.8)) { cluster.network().add(cut); }
+after(lengthMicros, () -> {
+cluster.network().remove(cut);
+machines.forEach(Machine::resume);
+if (!stopped) { wake(machines, cut); }
+});
+}
 
-    private void slowDown(Machine machine) {
+/** With only the leaders out of reach, other groups' rows can be had, and no word of their doubts. */
+private void wake(List<Machine> machines, LinkFault cut) {
+List<Machine> leaders = cluster.topology().groupNumbers().stream().flatMap(group -> cluster.leader(group).stream()).filter(leader -> !machines.contains(leader)).toList();
+switch (dice.between(0, 3)) {
+case 0 -> impose(cut);
+case 1, 2 -> impose(LinkFault.cut(nodes(machines), nodes(leaders)));
+default -> {}
+}
+dice.some(machines, 3).forEach(onWake);
+}
+
+private void slowDown(Machine machine) {
         long slownessMicros = dice.duration(10, 1_000);
         cluster.trace().note(() -> machine.name() + " has its disk slowed by up to " + slownessMicros / 1000 + " ms");
         machine.drive().slowBy(slownessMicros);

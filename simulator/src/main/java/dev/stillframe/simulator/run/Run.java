@@ -90,7 +90,8 @@ public final class Run {
         Nemesis nemesis = new Nemesis(cluster, plan, health, coverage, dice.split());
         Clients clients = new Clients(cluster, plan, placement, recorder, dice.split(), nemesis::acknowledged);
 
-        clients.start();
+        nemesis.onWake(clients::greet);
+clients.start();
         nemesis.start();
         runStorm(placement);
         clients.stop();
