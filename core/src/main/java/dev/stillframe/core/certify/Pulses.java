@@ -89,9 +89,11 @@ final class Pulses {
         follower.reportedAt = node.now();
         follower.echo = report.echo() > 0 ? Math.max(follower.echo, report.echo()) : follower.echo;
         long before = followedAt;
-countEchoes();
-if (followedAt > before) { tripMicros = node.now() - report.echo() - report.heldMicros(); }
-if (follower.pendingAt == LONG_AGO) {
+        countEchoes();
+        if (followedAt > before) {
+            tripMicros = node.now() - report.echo() - report.heldMicros();
+        }
+        if (follower.pendingAt == LONG_AGO) {
             follower.pendingAt = report.askedAt();
             follower.pendingSince = horizon.pulseAt();
         }
@@ -124,7 +126,7 @@ if (follower.pendingAt == LONG_AGO) {
     }
 
     /** The round trip of the last echo that completed a majority. */
-long tripMicros() {
+    long tripMicros() {
         return tripMicros;
     }
 

@@ -14,7 +14,8 @@ import dev.stillframe.core.wire.Encoder;
  * @param heldMicros how long ago that pulse arrived
  * @param eager whether it wants each certificate at once
  */
-public record Report(long term, Mark tip, long start, long askedAt, long echo, long heldMicros, boolean eager) implements LinkMessage {
+public record Report(long term, Mark tip, long start, long askedAt, long echo, long heldMicros, boolean eager)
+        implements LinkMessage {
     public static Report read(Decoder in) {
         return new Report(in.varint(), Mark.read(in), in.i64(), in.varint(), in.varint(), in.varint(), in.bool());
     }

@@ -19,7 +19,7 @@ public final class Reporter {
     private final ArrayDeque<Mark> waiting = new ArrayDeque<>();
     private @Nullable Pulse newest;
     private long newestAt;
-private boolean echoOwed;
+    private boolean echoOwed;
     private boolean reportedEager;
     private long acknowledgedIndex;
     private long reportedHeight;
@@ -38,7 +38,7 @@ private boolean echoOwed;
                 || pulse.term() > newest.term()
                 || (pulse.term() == newest.term() && pulse.sentAt() > newest.sentAt())) {
             newest = pulse;
-newestAt = node.now();
+            newestAt = node.now();
         }
         echoOwed |= pulse.urgent();
         if (pulse.start() == start) {
@@ -100,6 +100,15 @@ newestAt = node.now();
         reportedEager = horizon.isEager();
         echoOwed = false;
         long echo = joined && newest != null && newest.term() == term ? newest.sentAt() : 0;
-        node.send(leader, new Report(term, Mark.of(ledger.tip()), start, node.now(), echo, echo == 0 ? 0 : node.now() - newestAt, reportedEager));
+        node.send(
+                leader,
+                new Report(
+                        term,
+                        Mark.of(ledger.tip()),
+                        start,
+                        node.now(),
+                        echo,
+                        echo == 0 ? 0 : node.now() - newestAt,
+                        reportedEager));
     }
 }

@@ -173,7 +173,9 @@ public final class Choice {
         }
         // The token may be from any group. If this one has not heard them all, only a fresh read can be sure.
         Word word = View.wordOf(group, byWords);
-        return word.leastHeard(0) >= token ? Math.max(recent, word.mostDoubt()) : by.acknowledgedBy(group, arrivedAt);
+        return word.groups() >= byWords.length && word.leastHeard(0) >= token
+                ? Math.max(recent, word.mostDoubt())
+                : by.acknowledgedBy(group, arrivedAt);
     }
 
     private int firstBehind(Heights groups, View now) {

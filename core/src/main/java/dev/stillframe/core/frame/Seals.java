@@ -14,11 +14,11 @@ public final class Seals {
     public static final long IDLE_MICROS = 250_000;
 
     /** A wish is <em>lone</em> if no group has had one for this long. */
-private static final long QUIET_MICROS = 45_000;
+    private static final long QUIET_MICROS = 45_000;
 
-private static final int INTERVALS_AHEAD = 2;
+    private static final int INTERVALS_AHEAD = 2;
 
-private final Node node;
+    private final Node node;
     private final Horizon horizon;
     private final SealTable table;
     private final Hold hold;
@@ -28,8 +28,8 @@ private final Node node;
     private final Pace toSection;
     private final Pace toHubs;
     private long needed;
-    
-private boolean lone;
+
+    private boolean lone;
     private long toldWanted;
     private long toldSeal;
     private int toldHub = Topology.NO_NODE;
@@ -65,16 +65,17 @@ private boolean lone;
         return table.wanted();
     }
 
-/**
- * Asks every group to seal a stamp. In a crowded cluster it asks for the next few stamps as well, so that wishes ride on
- * seals and all groups cut their blocks together.
- */
-public void want(long stamp) {
-if (stamp > needed) {
-needed = stamp;
-lone |= stamp - table.wanted() > QUIET_MICROS;
-table.want(stamp + (horizon.isCrowded() ? INTERVALS_AHEAD * horizon.blockIntervalMicros() : 0));
-} }
+    /**
+     * Asks every group to seal a stamp. In a crowded cluster it asks for the next few stamps as well, so that wishes ride on
+     * seals and all groups cut their blocks together.
+     */
+    public void want(long stamp) {
+        if (stamp > needed) {
+            needed = stamp;
+            lone |= stamp - table.wanted() > QUIET_MICROS;
+            table.want(stamp + (horizon.isCrowded() ? INTERVALS_AHEAD * horizon.blockIntervalMicros() : 0));
+        }
+    }
 
     public void receive(Ask ask) {
         table.want(ask.stamp());
@@ -138,7 +139,9 @@ table.want(stamp + (horizon.isCrowded() ? INTERVALS_AHEAD * horizon.blockInterva
     private void gather(List<Integer> section, long covered, boolean urgent) {
         Topology topology = node.topology();
         // The last round that was wanted has no next one to carry its words. Readers listen for them.
-        boolean last = covered >= table.wanted() && settledWish < table.wanted() && topology.readers().isEmpty();
+        boolean last = covered >= table.wanted()
+                && settledWish < table.wanted()
+                && topology.readers().isEmpty();
         settledWish = last ? table.wanted() : settledWish;
         if (toSection.take(table.sealedBy(topology.groupNumbers()), table.sealVersion(), urgent || last)) {
             toldWanted = table.wanted();

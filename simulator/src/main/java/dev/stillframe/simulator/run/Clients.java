@@ -108,7 +108,9 @@ final class Clients {
             if (answered) {
                 onAcknowledged.accept(placement.getOrDefault(cell, -1));
                 chase(cell);
-                if (dice.chance(0.15)) { followUp(cell, dice.pick(cells)); }
+                if (dice.chance(0.15)) {
+                    followUp(cell, dice.pick(cells));
+                }
             }
             if (key != null && dice.chance(answered ? 0.08 : 0.7)) {
                 retry(cell, dice.chance(0.05) ? arguments.plainUpdate() : argument, key, attempt);
@@ -141,18 +143,26 @@ final class Clients {
     }
 
     /** Calls a machine the moment that it wakes, before it can have heard what it missed. */
-void greet(Machine machine) {
-String own = dice.pick(cellsOf(machine.group()));
-String other = dice.pick(cells);
-followUp(other, own);
-if (!stopped && !other.equals(own)) {
-update(machine, own, new Argument.Recording("hot", new Step(other, List.of("a"), null, List.of()), false), null, 1);
-read(machine, other, arguments.read(other, cells), null);
-} }
+    void greet(Machine machine) {
+        String own = dice.pick(cellsOf(machine.group()));
+        String other = dice.pick(cells);
+        followUp(other, own);
+        if (!stopped && !other.equals(own)) {
+            update(
+                    machine,
+                    own,
+                    new Argument.Recording("hot", new Step(other, List.of("a"), null, List.of()), false),
+                    null,
+                    1);
+            read(machine, other, arguments.read(other, cells), null);
+        }
+    }
 
-/** Updates a second cell with no token, and then looks for that update without the first, in one read and in two. */
-private void followUp(String first, String second) {
-if (stopped || second.equals(first)) { return; }
+    /** Updates a second cell with no token, and then looks for that update without the first, in one read and in two. */
+    private void followUp(String first, String second) {
+        if (stopped || second.equals(first)) {
+            return;
+        }
         recorder.send(
                 nearTo(second),
                 door -> new Call(door, second, arguments.plainUpdate(), null, null, "frame", deadlineMicros()),
@@ -175,7 +185,8 @@ if (stopped || second.equals(first)) { return; }
     }
 
     /** Often a node of the cell's own group, which serves it even when cut off from the rest. */
-    private Machine nearTo(String cell) { List<Machine> group = cluster.group(placement.getOrDefault(cell, 0));
+    private Machine nearTo(String cell) {
+        List<Machine> group = cluster.group(placement.getOrDefault(cell, 0));
         return dice.pick(dice.chance(0.6) && !group.isEmpty() ? group : cluster.machines());
     }
 

@@ -1,6 +1,5 @@
 package dev.stillframe.simulator.run;
 
-import java.util.stream.IntStream;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.simulator.Machine;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Works out from the faults when each group kept its majority, and who was frozen. */
@@ -88,7 +88,8 @@ final class Health implements Observer {
         }
         calms.holdNow(now);
         // A machine that has left the cluster file may still hold calls.
-freezes.holdNow(IntStream.range(0, cluster.topology().nodes()).mapToObj(cluster::machine)
+        freezes.holdNow(IntStream.range(0, cluster.topology().nodes())
+                .mapToObj(cluster::machine)
                 .filter(Machine::isPaused)
                 .map(Machine::name)
                 .toList());

@@ -1,6 +1,5 @@
 package dev.stillframe.simulator.run;
 
-import java.util.function.Consumer;
 import dev.stillframe.core.submit.Command;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.history.Span;
@@ -12,6 +11,7 @@ import dev.stillframe.simulator.run.DiskDamage.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Injects a plan's faults until it is told to stop. Each fault ends by itself, and a stopped machine starts again. */
 final class Nemesis implements Observer {
@@ -26,7 +26,7 @@ final class Nemesis implements Observer {
     private final Operator operator;
     private final List<Circumstance> suspensions = new ArrayList<>();
     private Consumer<Machine> onWake = _ -> {};
-private boolean outageOnAck;
+    private boolean outageOnAck;
     private boolean stopped;
 
     Nemesis(SimulatedCluster cluster, Plan plan, Health health, Coverage coverage, Dice dice) {
@@ -59,9 +59,11 @@ private boolean outageOnAck;
         health.reassess();
     }
 
-    void onWake(Consumer<Machine> listener) { onWake = listener; }
+    void onWake(Consumer<Machine> listener) {
+        onWake = listener;
+    }
 
-List<Circumstance> circumstances() {
+    List<Circumstance> circumstances() {
         return List.copyOf(suspensions);
     }
 
@@ -276,26 +278,33 @@ List<Circumstance> circumstances() {
         }));
         LinkFault cut = cutWithin(cluster.machines(), machines);
         long lengthMicros = faultMicros();
-        if (dice.chance(0.8)) { cluster.network().add(cut); }
-after(lengthMicros, () -> {
-cluster.network().remove(cut);
-machines.forEach(Machine::resume);
-if (!stopped) { wake(machines, cut); }
-});
-}
+        if (dice.chance(0.8)) {
+            cluster.network().add(cut);
+        }
+        after(lengthMicros, () -> {
+            cluster.network().remove(cut);
+            machines.forEach(Machine::resume);
+            if (!stopped) {
+                wake(machines, cut);
+            }
+        });
+    }
 
-/** With only the leaders out of reach, other groups' rows can be had, and no word of their doubts. */
-private void wake(List<Machine> machines, LinkFault cut) {
-List<Machine> leaders = cluster.topology().groupNumbers().stream().flatMap(group -> cluster.leader(group).stream()).filter(leader -> !machines.contains(leader)).toList();
-switch (dice.between(0, 3)) {
-case 0 -> impose(cut);
-case 1, 2 -> impose(LinkFault.cut(nodes(machines), nodes(leaders)));
-default -> {}
-}
-dice.some(machines, 3).forEach(onWake);
-}
+    /** With only the leaders out of reach, other groups' rows can be had, and no word of their doubts. */
+    private void wake(List<Machine> machines, LinkFault cut) {
+        List<Machine> leaders = cluster.topology().groupNumbers().stream()
+                .flatMap(group -> cluster.leader(group).stream())
+                .filter(leader -> !machines.contains(leader))
+                .toList();
+        switch (dice.between(0, 3)) {
+            case 0 -> impose(cut);
+            case 1, 2 -> impose(LinkFault.cut(nodes(machines), nodes(leaders)));
+            default -> {}
+        }
+        dice.some(machines, 3).forEach(onWake);
+    }
 
-private void slowDown(Machine machine) {
+    private void slowDown(Machine machine) {
         long slownessMicros = dice.duration(10, 1_000);
         cluster.trace().note(() -> machine.name() + " has its disk slowed by up to " + slownessMicros / 1000 + " ms");
         machine.drive().slowBy(slownessMicros);

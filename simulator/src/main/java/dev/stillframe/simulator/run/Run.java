@@ -91,7 +91,7 @@ public final class Run {
         Clients clients = new Clients(cluster, plan, placement, recorder, dice.split(), nemesis::acknowledged);
 
         nemesis.onWake(clients::greet);
-clients.start();
+        clients.start();
         nemesis.start();
         runStorm(placement);
         clients.stop();
