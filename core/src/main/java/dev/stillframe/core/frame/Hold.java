@@ -55,12 +55,19 @@ public final class Hold {
         }
         if (stamp > sealedEverywhere) {
             node.counters().increment(Counter.HOLDS_BY_CLOCK);
-            silent.stream()
-                    .filter(group -> table.sealed(group) < stamp)
-                    .forEach(group -> doubts[group] = Math.max(doubts[group], stamp));
+            releaseUnheld(stamp);
         }
         node.counters().add(Counter.HELD_MICROS, heldMicros(stamp));
         return true;
+    }
+
+    /** Takes a certified stamp as acknowledged now, in doubt with every group that has yet to seal it. */
+    public void releaseUnheld(long stamp) {
+        for (int group : node.topology().groupNumbers()) {
+            if (group != node.group() && table.sealed(group) < stamp) {
+                doubts[group] = Math.max(doubts[group], stamp);
+            }
+        }
     }
 
     /** The groups that are not being waited for. */

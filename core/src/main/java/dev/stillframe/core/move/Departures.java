@@ -3,6 +3,7 @@ package dev.stillframe.core.move;
 import dev.stillframe.core.catalog.Deployment;
 import dev.stillframe.core.catalog.Homes;
 import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.frame.Hold;
 import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
@@ -43,10 +44,12 @@ final class Departures {
     private final Ledger ledger;
     private final Leaders leaders;
     private final Steps steps;
+    private final Hold hold;
     private final Map<String, Watch> watches = new HashMap<>();
     private final Map<String, GivenUp> givenUp = new HashMap<>();
 
-    Departures(Node node, Ledger ledger, Leaders leaders, Steps steps) {
+    Departures(Node node, Ledger ledger, Leaders leaders, Steps steps, Hold hold) {
+        this.hold = hold;
         this.node = node;
         this.ledger = ledger;
         this.leaders = leaders;
@@ -123,6 +126,8 @@ final class Departures {
         }
         Move move = departure(arrival.shard(), arrival.id());
         if (move == null) {
+            // The target will now acknowledge updates that a read of this group at an earlier frame would miss.
+            hold.releaseUnheld(ledger.certified().stamp());
             tell(
                     arrival.peer(),
                     new MoveNote.Gone(

@@ -10,6 +10,7 @@ import dev.stillframe.core.catalog.Homes;
 import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.frame.Hold;
 import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
@@ -42,11 +43,11 @@ public final class Mover {
     private long repeatAt;
 
     /** {@code rearranged} hears when a shard has been paused or resumed here, or is known to lie elsewhere. */
-    public Mover(Node node, Ledger ledger, Leaders leaders, Steps steps, Runnable rearranged) {
+    public Mover(Node node, Ledger ledger, Leaders leaders, Steps steps, Hold hold, Runnable rearranged) {
         this.node = node;
         this.ledger = ledger;
         this.steps = steps;
-        this.departures = new Departures(node, ledger, leaders, steps);
+        this.departures = new Departures(node, ledger, leaders, steps, hold);
         this.arrivals = new Arrivals(node, ledger, leaders, steps);
         this.forwarding = new Forwarding(node, ledger, leaders, steps);
         this.rearranged = rearranged;

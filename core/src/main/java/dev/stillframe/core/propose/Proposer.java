@@ -131,7 +131,7 @@ public final class Proposer {
         this.pipeline = new Pipeline(leading, raft, events);
         this.mail = new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(job)));
         var steps = new Steps((after, step, logged) -> turnstile.pass(() -> add(new StepJob(after, step, logged))));
-        this.mover = new Mover(node, ledger, parts.leaders(), steps, leading.courier()::rearranged);
+        this.mover = new Mover(node, ledger, parts.leaders(), steps, hold, leading.courier()::rearranged);
     }
 
     public Replies replies() {

@@ -90,6 +90,16 @@ class HoldTest {
     }
 
     @Test
+    void whatIsReleasedUnheldIsInDoubtWithEveryGroupThatHasYetToSealIt() {
+        runUntil(11_000, 0, 1, 2);
+        runUntil(11_005, 0, 1);
+
+        hold.releaseUnheld(11_005_000);
+
+        assertThat(hold.draft(1).exceptions()).containsExactly(new Word.Lag(2, 11_000_000, 11_005_000));
+    }
+
+    @Test
     void aDoubtOutlastsTheSilence() {
         runUntil(12_000, 0, 1);
         release(11_900);
