@@ -1,12 +1,10 @@
 package dev.stillframe.core.app;
 
-import dev.stillframe.api.Table;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.Evolution;
 import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.Sandbox;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -21,7 +19,7 @@ public final class Program {
     private final Evolution evolution;
     private final Codecs codecs = new Codecs();
     private final SequencedMap<Class<?>, ServiceType> servicesByClass = new LinkedHashMap<>();
-    private final IdentityHashMap<Table<?, ?>, TableType> tables = new IdentityHashMap<>();
+
     private List<ServiceType> services = List.of();
 
     Program(String name, Sandbox sandbox, long bytes) {
@@ -41,10 +39,9 @@ public final class Program {
     }
 
     /** Services point back at their program, so they arrive after it. */
-    void define(SequencedMap<Class<?>, ServiceType> services, IdentityHashMap<Table<?, ?>, TableType> tables) {
+    void define(SequencedMap<Class<?>, ServiceType> services) {
         this.servicesByClass.putAll(services);
         this.services = List.copyOf(services.values());
-        this.tables.putAll(tables);
     }
 
     public String name() {
@@ -95,11 +92,6 @@ public final class Program {
 
     Evolution evolution() {
         return evolution;
-    }
-
-    /** Null if the table is not in a static final field of a service. */
-    public @Nullable TableType table(Table<?, ?> table) {
-        return tables.get(table);
     }
 
     /** Why this version cannot replace a deployed one. Empty if it can. A rollback may remove more. */

@@ -85,7 +85,7 @@ final class ProgramLoader {
             slot += service.shards();
         }
         endStage();
-        program.define(services, tables);
+        program.define(services);
         return program;
     }
 
@@ -144,7 +144,7 @@ final class ProgramLoader {
             String where = type.getName() + ", table " + name;
             try {
                 var tableType = new TableType(
-                        service, own.size(), name, codecs.keyOf(table.keyType()), codecs.of(table.valueType()));
+                        service, own.size(), table, codecs.keyOf(table.keyType()), codecs.of(table.valueType()));
                 own.add(tableType);
                 TableType earlier = tables.put(table, tableType);
                 if (earlier != null) {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.app;
 
+import dev.stillframe.api.Table;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.UnsupportedTypeException;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ public final class ServiceType {
     private final Map<String, ServiceMethod> methodsByName = new HashMap<>();
     private List<ServiceMethod> methods = List.of();
     private List<TableType> tables = List.of();
+    private TableType[] searched = {};
 
     ServiceType(Program program, String name, int shards, int firstSlot) {
         this.program = program;
@@ -33,6 +35,7 @@ public final class ServiceType {
     void define(List<ServiceMethod> methods, List<TableType> tables) {
         this.methods = List.copyOf(methods);
         this.tables = List.copyOf(tables);
+        this.searched = tables.toArray(TableType[]::new);
         methods.forEach(method -> methodsByName.put(method.name(), method));
     }
 
@@ -70,6 +73,17 @@ public final class ServiceType {
     /** In the order of their names. */
     public List<TableType> tables() {
         return tables;
+    }
+
+    /** Null if the table is not in one of its static final fields. A service has so few that a search beats a hash. */
+    @SuppressWarnings("ReferenceEquality")
+    public @Nullable TableType table(Table<?, ?> table) {
+        for (TableType own : searched) {
+            if (own.declared == table) {
+                return own;
+            }
+        }
+        return null;
     }
 
     /** The table that is another version's {@code table} in this one, if this one has it. */

@@ -1,21 +1,24 @@
 package dev.stillframe.core.app;
 
+import dev.stillframe.api.Table;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.KeyCodec;
 import org.jspecify.annotations.Nullable;
 
 /** A table that a service declares. Its name identifies it across versions of the application; its index does not. */
 public final class TableType {
+    final Table<?, ?> declared;
     private final ServiceType service;
     private final int index;
     private final String name;
     private final KeyCodec key;
     private final Codec value;
 
-    TableType(ServiceType service, int index, String name, KeyCodec key, Codec value) {
+    TableType(ServiceType service, int index, Table<?, ?> declared, KeyCodec key, Codec value) {
         this.service = service;
         this.index = index;
-        this.name = name;
+        this.declared = declared;
+        this.name = declared.name();
         this.key = key;
         this.value = value;
     }

@@ -8,8 +8,8 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.ledger.StateKeys;
+import dev.stillframe.core.sandbox.ThreadCount;
 import java.util.Locale;
-import java.util.concurrent.atomic.LongAdder;
 
 /** One shard of a service, or the whole of an unsharded one, in one release. */
 public final class Shard {
@@ -21,7 +21,7 @@ public final class Shard {
     private final String name;
     private final long[] tablePrefixes;
     private final Caller asCaller;
-    private final LongAdder calls;
+    private final ThreadCount calls;
 
     Shard(Placement placement, ServiceType service, int index, int groups) {
         this.placement = placement;
@@ -34,7 +34,7 @@ public final class Shard {
                 .mapToLong(table -> StateKeys.tablePrefix(name, table.identity()))
                 .toArray();
         this.asCaller = new Caller.Inside(service.name());
-        this.calls = new LongAdder();
+        this.calls = new ThreadCount();
     }
 
     /** The same shard in another placement of its release. */

@@ -162,11 +162,6 @@ public abstract class Codec extends Part {
         }
     }
 
-    /** Whether {@link #toBytes} is sure to be within a length. */
-    public final boolean weighsAtMost(@Nullable Object value, long maxBytes) {
-        return passesAsItIs(value, maxBytes) || weigh(value) <= maxBytes;
-    }
-
     /** Why bytes written by another version of the type would be unreadable or misread. Empty if they are fine. */
     public final List<String> cannotRead(Codec writer) {
         return Comparison.of(this, writer).reasons();

@@ -14,6 +14,9 @@ final class FrozenList extends AbstractList<@Nullable Object> implements RandomA
     @Nullable
     Extent extent;
 
+    /** An upper bound on the weight that {@link #extent} would have, if only that is known, or else 0. */
+    int weightBound;
+
     record Extent(long weight, int levels) {}
 
     FrozenList(ListCodec maker, @Nullable Object[] items) {

@@ -46,7 +46,11 @@ final class ListCodec extends Codec {
         }
         // The collection may be a service's own class, which could have kept the array.
         FrozenList copy = new FrozenList(this, items.clone());
-        copy.extent = extent;
+        if (walk.estimated) {
+            copy.weightBound = (int) extent.weight();
+        } else {
+            copy.extent = extent;
+        }
         return copy;
     }
 
@@ -56,6 +60,9 @@ final class ListCodec extends Codec {
             return value == null ? Walk.LENGTH_BYTES : SATURATED;
         }
         FrozenList.Extent known = frozen.extent;
+        if (known == null && frozen.weightBound > 0) {
+            return (long) Walk.LENGTH_BYTES + frozen.weightBound;
+        }
         return Walk.LENGTH_BYTES
                 + (known != null
                         ? known.weight()
@@ -69,6 +76,9 @@ final class ListCodec extends Codec {
         walk.deepest = depth;
         walk.add(Walk.LENGTH_BYTES);
         for (int i = 0; i < items.length; i++) {
+            if (walk.takesAsItIs(item, items[i], depth + 1)) {
+                continue;
+            }
             try {
                 Object visited = item.visit(items[i], walk.enter(depth), walk);
                 if (walk.isolating) {

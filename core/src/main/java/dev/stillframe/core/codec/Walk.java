@@ -12,6 +12,8 @@ final class Walk {
     /** The most that a length or a count takes, given {@link #MAX_WEIGHT}. */
     static final int LENGTH_BYTES = 4;
 
+    private static final int MOST_ESTIMATED = 256 << 10;
+
     final boolean isolating;
 
     /** The deepest level entered so far. */
@@ -20,6 +22,9 @@ final class Walk {
     /** The class of a collection that was met and whose holder could change it. */
     @Nullable
     Class<?> mutable;
+
+    /** Whether a part was taken at its {@link Codec#quickWeight}, so that neither weight nor depth is exact. */
+    boolean estimated;
 
     private long weight;
 
@@ -33,6 +38,20 @@ final class Walk {
 
     static Walk isolating() {
         return new Walk(true);
+    }
+
+    /** Whether a value needs no visit. A bound stands for a weight only far from any limit that it could pass. */
+    boolean takesAsItIs(Codec codec, @Nullable Object value, int depth) {
+        if (!isolating || codec.span == 0 || depth + codec.span > MAX_DEPTH || !codec.type.isInstance(value)) {
+            return false;
+        }
+        long bound = codec.quickWeight(value);
+        if (weight + bound > MOST_ESTIMATED) {
+            return false;
+        }
+        weight += bound;
+        estimated = true;
+        return true;
     }
 
     /** The depth of a container's contents. */

@@ -20,8 +20,8 @@ public final class Tables {
     private Tables() {}
 
     public static TableType own(Shard shard, Table<?, ?> table) {
-        TableType type = shard.program().table(table);
-        if (type == null || type.service() != shard.service()) {
+        TableType type = shard.service().table(table);
+        if (type == null) {
             throw new IllegalArgumentException("table " + table + " is not in a static final field of "
                     + shard.service().name());
         }

@@ -5,6 +5,7 @@ import dev.stillframe.api.Outcome;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,11 @@ public final class Meter {
     private static final Stop STOP = new Stop();
 
     private static final ThreadLocal<Meter> OF_OTHER_THREADS = ThreadLocal.withInitial(Meter::new);
+
+    private static final AtomicInteger MADE = new AtomicInteger();
+
+    /** Meters are numbered as they are made. */
+    final int number = MADE.getAndIncrement();
 
     /** Read by service code after each call that can reach the platform. */
     public boolean halted;

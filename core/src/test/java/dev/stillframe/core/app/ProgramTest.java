@@ -63,7 +63,8 @@ class ProgramTest {
         assertThat(carts.methods()).map(ServiceMethod::recursive).containsExactly(false, false, true);
         assertThat(tax.method("rate").adminOnly()).isTrue();
         assertThat(carts.tables()).map(TableType::name).containsExactly("counts", "notes");
-        assertThat(program.table(Table.of("notes", Long.class, String.class))).isNull();
+        assertThat(program.services().getFirst().table(Table.of("notes", Long.class, String.class)))
+                .isNull();
     }
 
     @Test

@@ -108,4 +108,21 @@ class ShortcutsTest {
     private static <T> T maybe(Samples samples, Supplier<T> value) {
         return samples.colour() == Colour.RED ? null : value.get();
     }
+
+    @Property(seed = "3", tries = 300)
+    void aListOfWhatPassesIsBoundedWithoutAWalk(@ForAll long seed) {
+        Samples samples = new Samples(seed);
+        Codec line = Samples.codec(Line.class);
+        List<Line> lines =
+                new ArrayList<>(List.of((Line) line.isolate(line(samples)), (Line) line.isolate(line(samples))));
+        Page page = new Page(samples.text(), null, lines, null, null);
+        int length = PAGE.toBytes(page).length;
+
+        Object admitted = PAGE.admit(page, length);
+        lines.clear();
+
+        assertThat(PAGE.toBytes(admitted)).hasSize(length);
+        assertThat(PAGE.passesAsItIs(admitted, length - 1)).isFalse();
+        assertThatThrownBy(() -> PAGE.admit(admitted, length - 1)).isInstanceOf(BadValueException.class);
+    }
 }
