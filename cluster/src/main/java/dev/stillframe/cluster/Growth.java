@@ -202,6 +202,9 @@ public final class Growth implements AutoCloseable {
             epochs.carryOut();
         } else if (command.startsWith(RESIZE)) {
             epochs.announce();
+        } else if (!unfinished.isEmpty()
+                && epochs.admin().status(epochs.moving(true)).stream().noneMatch(NodeStatus::isDown)) {
+            epochs.carryOut();
         }
         return unfinished.equals(command);
     }

@@ -66,9 +66,9 @@ public final class Machine {
         return known.epoch();
     }
 
-    /** The epoch in which it was made. */
-    public long firstEpoch() {
-        return given.epoch();
+    /** What its cluster file says, which is never brought up to date. */
+    public Topology given() {
+        return given;
     }
 
     /** Its disk has lost the later topologies, so that it starts again from its cluster file's. */
@@ -223,7 +223,7 @@ public final class Machine {
         if (process != null) {
             traffic = traffic.received(batch.length);
             process.post(replica -> {
-                if (from < known.nodes()) {
+                if (known.admits(from, theirs.epoch())) {
                     learn(theirs, replica);
                     if (theirs.epoch() <= settings.topology().epoch()) {
                         replica.receive(from, batch, 0, batch.length);

@@ -145,6 +145,14 @@ public final class Topology {
         return node >= 0 && node < seats.size() && seats.get(node).kind() != Seat.Kind.GONE;
     }
 
+    /**
+     * Whether to listen to a node that runs under this or another epoch. New nodes start one epoch ahead, and are not heard
+     * until that is announced. One that is further ahead shows that this topology was left behind.
+     */
+    public boolean admits(int node, long itsEpoch) {
+        return node >= 0 && (node < nodes() || itsEpoch > epoch + 1);
+    }
+
     /** Whether the node is a replica of a group. */
     public boolean isVoter(int node) {
         return hasNode(node) && seats.get(node).hasGroup();

@@ -20,7 +20,7 @@ import javax.crypto.spec.SecretKeySpec;
  * no use on another connection.
  *
  * <pre>
- * dialler:  hello = magic, version, oldest and newest cluster version, from, to, nonce
+ * dialler:  hello = magic, version, oldest and newest cluster version, epoch, from, to, nonce
  * acceptor: nonce, HMAC(acceptor, hello, nonce)
  * dialler:  HMAC(dialler, hello, nonce)
  * </pre>
@@ -33,13 +33,13 @@ final class Handshake {
     private static final int VERSION = 8;
 
     private static final int NONCE_BYTES = 16;
-    private static final int HELLO_BYTES = 6 * Integer.BYTES + NONCE_BYTES;
+    private static final int HELLO_BYTES = 6 * Integer.BYTES + Long.BYTES + NONCE_BYTES;
     private static final String HMAC = "HmacSHA256";
 
     /** What all of a node's handshakes share. */
     record Identity(Supplier<Topology> topology, int self, byte[] clusterSecret, SecureRandom random) {
         boolean isSibling(int node) {
-            return topology.get().areSiblings(node, self);
+            return node < topology.get().nodes() && topology.get().areSiblings(node, self);
         }
     }
 
@@ -90,6 +90,7 @@ final class Handshake {
                     .putInt(VERSION)
                     .putInt(Version.oldest())
                     .putInt(Version.newest())
+                    .putLong(identity.topology().get().epoch())
                     .putInt(identity.self())
                     .putInt(peer)
                     .put(nonce())
@@ -128,9 +129,10 @@ final class Handshake {
                 oldest <= Version.newest() && newest >= Version.oldest(),
                 "it runs under cluster versions " + oldest + " to " + newest + ", and this release under "
                         + Version.oldest() + " to " + Version.newest() + ". Upgrade one release at a time");
+        long epoch = in.getLong();
         int from = in.getInt();
         require(
-                from >= 0 && from < identity.topology().get().nodes() && from != identity.self(),
+                from != identity.self() && identity.topology().get().admits(from, epoch),
                 "it is no peer, or has yet to be announced");
         require(in.getInt() == identity.self(), "it meant to reach another node, so the cluster files differ");
         return from;

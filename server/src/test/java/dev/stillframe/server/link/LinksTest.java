@@ -7,6 +7,7 @@ import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.NextEpoch;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.wire.MalformedException;
 import dev.stillframe.server.net.Polling;
@@ -177,13 +178,28 @@ class LinksTest {
         assertThat(b.batches).containsExactly(new byte[] {2}, new byte[] {3});
     }
 
+    @Test
+    void aLaterEpochArrivesAheadOfTheBatchThatFollowsIt() {
+        b.listen();
+        a.send(1);
+        until(() -> b.batches.size() == 1);
+
+        a.links.announce(configOf(NextEpoch.setReader(config.topology(), 1, true))
+                .roster()
+                .toBytes());
+        a.send(2);
+        until(() -> b.batches.size() == 2);
+
+        assertThat(b.epochs).containsExactly(0L, 1L);
+    }
+
     private ClusterConfig configOf(Topology topology) {
         List<Member> members = IntStream.range(0, topology.nodes())
                 .mapToObj(node -> new Member(
                         node,
                         "g" + topology.groupOf(node) + "-r" + topology.replicaOf(node),
                         "127.0.0.1",
-                        1,
+                        1 + node,
                         port + node % 2,
                         null,
                         new byte[32],
@@ -193,15 +209,11 @@ class LinksTest {
     }
 
     private Links linksOf(ClusterConfig cluster, int self, Executor resolver, Inbox inbox) {
-        return new Links(
-                new Membership(cluster, _ -> true),
-                self,
-                new byte[32],
-                256 << 20,
-                transport,
-                new Tls.Off(),
-                resolver,
-                inbox);
+        return linksOf(new Membership(cluster, _ -> true), self, resolver, inbox);
+    }
+
+    private Links linksOf(Membership membership, int self, Executor resolver, Inbox inbox) {
+        return new Links(membership, self, new byte[32], 256 << 20, transport, new Tls.Off(), resolver, inbox);
     }
 
     private void until(BooleanSupplier condition) {
@@ -210,13 +222,15 @@ class LinksTest {
 
     private final class Side implements Inbox {
         final List<byte[]> batches = new ArrayList<>();
+        final List<Long> epochs = new ArrayList<>();
+        final Membership membership = new Membership(config, _ -> true);
         final int self;
         final Links links;
         int downs;
 
         Side(int self) {
             this.self = self;
-            this.links = linksOf(config, self, Runnable::run, this);
+            this.links = linksOf(membership, self, Runnable::run, this);
         }
 
         void listen() {
@@ -233,6 +247,7 @@ class LinksTest {
                 throw new MalformedException("as the test asked");
             }
             batches.add(Arrays.copyOf(batch, length));
+            epochs.add(membership.topology().epoch());
         }
 
         @Override

@@ -61,7 +61,10 @@ final class DiskDamage {
         } else {
             machine.drive().insert(kind == Kind.ROLLED_BACK && backup != null ? backup.copy() : new MemoryDisk());
         }
-        machine.forgetEpochs();
+        // An old disk beside an old cluster file is a whole group if that had one replica, and the manual forbids it.
+        if (kind == Kind.EMPTY || (kind == Kind.ROLLED_BACK && machine.given().voting() > 1)) {
+            machine.forgetEpochs();
+        }
         damaged.put(machine, kind);
     }
 

@@ -135,7 +135,7 @@ final class Operator {
     }
 
     private boolean isOld(Machine machine) {
-        return machine.firstEpoch() < cluster.topology().epoch();
+        return machine.given().epoch() < cluster.topology().epoch();
     }
 
     private void tell(Topology next) {

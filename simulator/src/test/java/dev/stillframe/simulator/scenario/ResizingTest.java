@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.NextEpoch;
 import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.host.MemoryDisk;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.List;
@@ -63,6 +64,23 @@ class ResizingTest {
         }
 
         assertThat(role(0)).isEqualTo("leader");
+    }
+
+    @Test
+    void theFirstReplicaFindsItsGroupThoughItsDiskIsLostAndItsFileKnowsNoOther() {
+        cluster = SimulatedCluster.start(new Topology(1, 1), Limits.DEFAULTS, 1);
+        while (!NextEpoch.hasSize(cluster.topology(), 3)) {
+            settle(NextEpoch.resize(cluster.topology(), 3));
+        }
+        Machine first = cluster.machine(0);
+
+        first.kill();
+        first.drive().insert(new MemoryDisk());
+        first.forgetEpochs();
+        first.start();
+        cluster.awaitReady();
+
+        assertThat(first.epoch()).isEqualTo(cluster.topology().epoch());
     }
 
     @Test
