@@ -32,6 +32,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DropCommand.class,
             MessagesCommand.class,
             MoveCommand.class,
+            ReshardCommand.class,
             BalanceCommand.class,
             CallCommand.class,
             StatusCommand.class,

@@ -155,13 +155,13 @@ public final class ServiceMethod {
         return key != null;
     }
 
-    /** The shard that an argument picks, or -1 if its key is null or the method has none. */
-    public int shardOf(@Nullable Object argument) {
+    /** Which of so many shards an argument picks, or -1 if its key is null or the method has none. */
+    public int shardOf(@Nullable Object argument, int shards) {
         if (key == null || argument == null) {
             return -1;
         }
         Object value = entry.shardKey(argument);
-        return value == null ? -1 : service.shardOf(key.codec(), value);
+        return value == null ? -1 : service.shardOf(key.codec().shardHash(value), shards);
     }
 
     /** The hash by which an argument's shard key picks a shard, however many there are. */
@@ -186,7 +186,7 @@ public final class ServiceMethod {
     }
 
     /** Whether code that may run another version, or a message in flight, can name this method. */
-    boolean isLinked() {
+    public boolean isLinked() {
         return linked;
     }
 

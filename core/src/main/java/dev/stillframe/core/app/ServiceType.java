@@ -1,7 +1,6 @@
 package dev.stillframe.core.app;
 
 import dev.stillframe.api.Table;
-import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.UnsupportedTypeException;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +42,7 @@ public final class ServiceType {
         return name;
     }
 
-    /** The declared count, times the spread if the service is sharded. */
+    /** The declared count, times the spread if the service is sharded. It has that many until it is resharded. */
     public int shards() {
         return shards;
     }
@@ -109,20 +108,21 @@ public final class ServiceType {
     }
 
     /** @throws IllegalArgumentException if the key's type cannot be a key */
-    public int shardOf(Object key) {
+    public long shardHash(Object key) {
         try {
             Class<?> type = key instanceof Enum<?> constant ? constant.getDeclaringClass() : key.getClass();
-            return shardOf(program.codecs().keyOf(type), key);
+            return program.codecs().keyOf(type).shardHash(key);
         } catch (UnsupportedTypeException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
     }
 
-    public int shardOf(KeyCodec codec, Object key) {
-        long hash = codec.shardHash(key) + salt;
+    /** Which of so many shards a key's hash picks. With a multiple of that many, it picks one of the same remainder. */
+    public int shardOf(long shardHash, int count) {
+        long hash = shardHash + salt;
         hash = (hash ^ (hash >>> 30)) * 0xBF58476D1CE4E5B9L;
         hash = (hash ^ (hash >>> 27)) * 0x94D049BB133111EBL;
-        return Math.floorMod(hash ^ (hash >>> 31), shards);
+        return Math.floorMod(hash ^ (hash >>> 31), count);
     }
 
     @Override

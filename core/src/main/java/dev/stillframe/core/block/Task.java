@@ -65,7 +65,7 @@ public record Task(
         return new MessageMaker(message);
     }
 
-    static Subject subjectOf(Message message) {
+    public static Subject subjectOf(Message message) {
         return new Subject(
                 message.channel().to(),
                 message.letter().method(),

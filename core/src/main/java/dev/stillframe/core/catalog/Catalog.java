@@ -62,6 +62,40 @@ public final class Catalog {
         return placements.contains(shard.placement());
     }
 
+    /** The first shard of the resharded service that has, or may once have had, a shard of this name. */
+    public @Nullable Shard reshardedAs(String shard) {
+        if (homes.resharded().isEmpty()) {
+            return null;
+        }
+        Shard known = shards.get(shard);
+        String service = known != null ? known.service().name() : serviceIn(shard);
+        List<Shard> all = homes.generationOf(service) == 0 ? null : services.get(service);
+        return all == null ? null : all.getFirst();
+    }
+
+    /** A shard, or its service's first if that has not so many shards. */
+    public Shard shardOrFirst(String name, int count) throws Refusal {
+        Shard known = shards.get(name);
+        List<Shard> service = services.get(known != null ? known.service().name() : serviceIn(name));
+        return service != null
+                        && service.size() != count
+                        && service.getFirst().service().isSharded()
+                ? service.getFirst()
+                : shard(name);
+    }
+
+    private static String serviceIn(String shard) {
+        return shard.substring(0, Math.max(0, shard.lastIndexOf('-')));
+    }
+
+    public boolean isShard(String name) {
+        return shards.containsKey(name);
+    }
+
+    public Homes homes() {
+        return homes;
+    }
+
     /** The plain name of a shard's service, or the name as it is if there is no such shard. */
     public String serviceNameOf(String shard) {
         Shard found = shards.get(shard);

@@ -1,5 +1,6 @@
 package dev.stillframe.core.catalog;
 
+import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.state.Rows;
 import dev.stillframe.core.wire.Decoder;
@@ -8,12 +9,16 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Where the shards that have ever moved now lie, as far as one group knows. Its word is final about the shards that it
+ * Where the shards that have ever moved now lie, and how many the resharded services have, as far as one group knows. Its word is final about the shards that it
  * names as its own. Of any other it names a group that had the shard at an earlier stamp, and whose epoch is no lower. So at
  * every frame, going from group to named group ends at one that has the shard's rows.
  */
-public record Homes(SortedMap<String, Home> moved) {
-    public static final Homes NONE = new Homes(new TreeMap<>());
+public record Homes(SortedMap<String, Home> moved, SortedMap<String, Count> resharded) {
+    public static final Homes NONE = new Homes(new TreeMap<>(), new TreeMap<>());
+    public static final int MOST_SHARDS = 1_000;
+
+    /** @param generation rises with each resharding of the service, and gives its tables new prefixes */
+    public record Count(int shards, long generation) {}
 
     /** @param epoch rises with each move of the shard */
     public record Home(int group, long epoch) {}
@@ -23,7 +28,11 @@ public record Homes(SortedMap<String, Home> moved) {
         for (int left = in.count(); left > 0; left--) {
             moved.put(in.string(), new Home(in.below(Topology.MOST_GROUPS), in.varint()));
         }
-        return new Homes(moved);
+        SortedMap<String, Count> resharded = new TreeMap<>();
+        for (int left = in.count(); left > 0; left--) {
+            resharded.put(in.string(), new Count(1 + in.below(MOST_SHARDS), in.varint()));
+        }
+        return new Homes(moved, resharded);
     }
 
     public static Homes of(Rows state) {
@@ -31,11 +40,16 @@ public record Homes(SortedMap<String, Home> moved) {
     }
 
     public Encoder write(Encoder out) {
-        return out.list(
+        out.list(
                 moved.entrySet(),
                 (entry, _) -> out.string(entry.getKey())
                         .varint(entry.getValue().group())
                         .varint(entry.getValue().epoch()));
+        return out.list(
+                resharded.entrySet(),
+                (entry, _) -> out.string(entry.getKey())
+                        .varint(entry.getValue().shards() - 1L)
+                        .varint(entry.getValue().generation()));
     }
 
     /** {@code otherwise} is for a shard that is not known to have moved. */
@@ -52,6 +66,21 @@ public record Homes(SortedMap<String, Home> moved) {
     public Homes with(String shard, Home home) {
         SortedMap<String, Home> changed = new TreeMap<>(moved);
         changed.put(shard, home);
-        return new Homes(changed);
+        return new Homes(changed, resharded);
+    }
+
+    public Homes with(String service, Count count) {
+        SortedMap<String, Count> changed = new TreeMap<>(resharded);
+        changed.put(service, count);
+        return new Homes(moved, changed);
+    }
+
+    public Count countOf(ServiceType service) {
+        return resharded.getOrDefault(service.name(), new Count(service.shards(), 0));
+    }
+
+    public long generationOf(String service) {
+        Count count = resharded.get(service);
+        return count == null ? 0 : count.generation();
     }
 }

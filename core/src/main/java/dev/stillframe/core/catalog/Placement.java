@@ -2,9 +2,12 @@ package dev.stillframe.core.catalog;
 
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.sandbox.ThreadCount;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -12,37 +15,36 @@ import java.util.stream.Stream;
 public final class Placement {
     private final Release release;
     private final Program program;
+    private final int groups;
+    private final Homes homes;
+
+    /** By shard. The placements of one release share these. */
+    private final Map<String, ThreadCount> calls;
+
     private final IdentityHashMap<ServiceType, List<Shard>> shards = new IdentityHashMap<>();
 
     public Placement(Release release, Program program, int groups) {
+        this(release, program, groups, Homes.NONE, new ConcurrentHashMap<>());
+    }
+
+    private Placement(Release release, Program program, int groups, Homes homes, Map<String, ThreadCount> calls) {
         this.release = release;
         this.program = program;
+        this.groups = groups;
+        this.homes = homes;
+        this.calls = calls;
         for (ServiceType service : program.services()) {
             shards.put(
                     service,
-                    IntStream.range(0, service.shards())
-                            .mapToObj(index -> new Shard(this, service, index, groups))
+                    IntStream.range(0, homes.countOf(service).shards())
+                            .mapToObj(index -> new Shard(this, service, index, groups, homes))
                             .toList());
         }
     }
 
-    private Placement(Placement same, Homes homes) {
-        this.release = same.release;
-        this.program = same.program;
-        for (ServiceType service : program.services()) {
-            shards.put(
-                    service,
-                    same.shardsOf(service).stream()
-                            .map(shard -> new Shard(this, shard, homes))
-                            .toList());
-        }
-    }
-
-    /** The same code, with its shards where one group believes them to be. */
-    public Placement with(Homes homes) {
-        return shards().allMatch(shard -> shard.group() == homes.groupOf(shard.name(), shard.firstGroup()))
-                ? this
-                : new Placement(this, homes);
+    /** The same code, with its shards as one group believes them to be. */
+    public Placement with(Homes believed) {
+        return believed.equals(homes) ? this : new Placement(release, program, groups, believed, calls);
     }
 
     public Release release() {
@@ -65,5 +67,9 @@ public final class Placement {
     public Stream<String> names() {
         return shards().flatMap(shard -> Stream.of(shard.name(), shard.service().name()))
                 .distinct();
+    }
+
+    ThreadCount callsOf(String shard) {
+        return calls.computeIfAbsent(shard, _ -> new ThreadCount());
     }
 }

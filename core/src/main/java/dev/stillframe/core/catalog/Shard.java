@@ -10,12 +10,14 @@ import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.sandbox.ThreadCount;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** One shard of a service, or the whole of an unsharded one, in one release. */
 public final class Shard {
     private final Placement placement;
     private final ServiceType service;
     private final int index;
+    private final int count;
     private final int firstGroup;
     private final int group;
     private final String name;
@@ -23,31 +25,36 @@ public final class Shard {
     private final Caller asCaller;
     private final ThreadCount calls;
 
-    Shard(Placement placement, ServiceType service, int index, int groups) {
+    Shard(Placement placement, ServiceType service, int index, int groups, Homes homes) {
+        Homes.Count count = homes.countOf(service);
         this.placement = placement;
         this.service = service;
         this.index = index;
+        this.count = count.shards();
+        this.name = service.isSharded() ? nameOf(service.name(), index) : service.name();
         this.firstGroup = (service.firstSlot() + index) % groups;
-        this.group = firstGroup;
-        this.name = service.isSharded() ? service.name() + "-" + index : service.name();
+        this.group = homes.groupOf(name, firstGroup);
+        String owner = count.generation() == 0 ? name : name + "/" + count.generation();
         this.tablePrefixes = service.tables().stream()
-                .mapToLong(table -> StateKeys.tablePrefix(name, table.identity()))
+                .mapToLong(table -> StateKeys.tablePrefix(owner, table.identity()))
                 .toArray();
         this.asCaller = new Caller.Inside(service.name());
-        this.calls = new ThreadCount();
+        this.calls = placement.callsOf(name);
     }
 
-    /** The same shard in another placement of its release. */
-    Shard(Placement placement, Shard same, Homes homes) {
-        this.placement = placement;
-        this.service = same.service;
-        this.index = same.index;
-        this.firstGroup = same.firstGroup;
-        this.group = homes.groupOf(same.name, firstGroup);
-        this.name = same.name;
-        this.tablePrefixes = same.tablePrefixes;
-        this.asCaller = same.asCaller;
-        this.calls = same.calls;
+    public static String nameOf(String service, int index) {
+        return service + "-" + index;
+    }
+
+    /** How many shards its service has. */
+    public int count() {
+        return count;
+    }
+
+    /** The shard of its service that an argument's shard key picks, or null if there is no key. */
+    public @Nullable Shard siblingFor(ServiceMethod method, @Nullable Object argument) {
+        int keyed = method.shardOf(argument, count);
+        return keyed < 0 ? null : placement.shardsOf(service).get(keyed);
     }
 
     public Placement placement() {

@@ -138,6 +138,11 @@ public abstract class Codec extends Part {
         return null;
     }
 
+    /** What {@link #field} knows. */
+    public List<String> fieldNames() {
+        return List.of();
+    }
+
     /** Tells apart types whose bytes mean different things. No upgrade that can read the values changes it. */
     public final String layout() {
         return kind;

@@ -64,6 +64,11 @@ public abstract class KeyCodec {
 
     public abstract Object read(Decoder in);
 
+    /** The codec of the same type as a value. */
+    public final Codec asValue() {
+        return value;
+    }
+
     /** Why keys written by another version of the type would not be found, or sort or shard otherwise. */
     public final List<String> cannotRead(KeyCodec writer) {
         Comparison comparison = new Comparison();

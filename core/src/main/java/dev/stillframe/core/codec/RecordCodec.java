@@ -98,6 +98,11 @@ final class RecordCodec extends Codec {
         return field == null || !type.isInstance(value) ? null : access.get(value, field.index());
     }
 
+    @Override
+    public List<String> fieldNames() {
+        return fields().stream().map(Component::name).toList();
+    }
+
     RecordShape shape() {
         return Objects.requireNonNull(shape);
     }

@@ -33,6 +33,7 @@ public enum Tag {
     DELIVERED,
     STALLED,
     SHARD_MOVE,
+    RESHARD,
     ATTEST,
     ATTESTED,
     ASK_CODE,

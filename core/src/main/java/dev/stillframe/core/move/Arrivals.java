@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One term's part as the target of moves. It reports its row, and takes the step that the source's answer allows. */
 final class Arrivals {
-    /** A copy stops here, so that it leaves room for the group's own updates. */
-    private static final int FULL_PERCENT = 90;
 
     private final Node node;
     private final Ledger ledger;
@@ -53,9 +51,9 @@ final class Arrivals {
             decline(move, "runs another version of an application: deploy again first");
         } else if (Retirement.hasBegun(ledger.certified().state())) {
             decline(move, "is being removed");
-        } else if (mayBegin(ledger.certified().state(), move)) {
+        } else if (mayBegin(ledger.certified().state(), offer)) {
             steps.take(move.shard(), move.bookmark().stamp(), edit -> {
-                if (runs(edit.state(), offer) && mayBegin(edit.state(), move)) {
+                if (runs(edit.state(), offer) && mayBegin(edit.state(), offer)) {
                     move.store(edit.state());
                 }
             });
@@ -69,9 +67,11 @@ final class Arrivals {
                 || !move.bookmark().equals(parcel.from())) {
             return;
         }
-        long mostBytes = node.settings().heapShareBytes(Limit.STATE_HEAP_PERCENT) / 100 * FULL_PERCENT;
         if (!parcel.frozen()
-                && ledger.certified().state().bytes() + parcel.changes().bytes() > mostBytes) {
+                && !Copy.hasRoom(
+                        node.settings(),
+                        ledger.certified().state(),
+                        parcel.changes().bytes())) {
             decline(move, "has no room for it (" + node.limits().describe(Limit.STATE_HEAP_PERCENT) + ")");
         } else {
             steps.from(move, parcel.to().stamp(), edit -> unpack(move, parcel, edit));
@@ -116,14 +116,19 @@ final class Arrivals {
     }
 
     /** An offer may be a late copy, of a move that has long been done. */
-    private static boolean mayBegin(Rows state, Move move) {
-        return Move.find(state, move.shard()) == null
+    private static boolean mayBegin(Rows state, MoveNote.Offer offer) {
+        Move move = offer.move();
+        return !Move.isBarred(state)
+                && Homes.of(state).resharded().equals(offer.deployment().homes().resharded())
+                && Move.find(state, move.shard()) == null
                 && !Retirement.hasBegun(state)
                 && Homes.of(state).epochOf(move.shard()) < move.epoch();
     }
 
     private static boolean runs(Rows state, MoveNote.Offer offer) {
-        return Deployment.of(state.get(Deployment.key())).releases().equals(offer.releases());
+        return Deployment.of(state.get(Deployment.key()))
+                .releases()
+                .equals(offer.deployment().releases());
     }
 
     private @Nullable Move find(String shard, long id) {

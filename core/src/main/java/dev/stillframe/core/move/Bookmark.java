@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param rows how many it has copied or deleted, to show progress
  */
 public record Bookmark(long height, long stamp, byte @Nullable [] next, long rows) {
-    static Bookmark start(long stamp) {
+    public static Bookmark start(long stamp) {
         return new Bookmark(0, stamp, new byte[0], 0);
     }
 
-    static Bookmark read(Decoder in) {
+    public static Bookmark read(Decoder in) {
         return new Bookmark(in.varint(), in.i64(), in.optionalBytes(), in.varint());
     }
 
-    Encoder write(Encoder out) {
+    public Encoder write(Encoder out) {
         return out.varint(height).i64(stamp).optionalBytes(next).varint(rows);
     }
 
@@ -30,11 +30,11 @@ public record Bookmark(long height, long stamp, byte @Nullable [] next, long row
         return next != null && next.length == 0;
     }
 
-    boolean covers(byte[] key) {
+    public boolean covers(byte[] key) {
         return next == null || Arrays.compareUnsigned(key, next) < 0;
     }
 
-    Bookmark counting(long more) {
+    public Bookmark counting(long more) {
         return new Bookmark(height, stamp, next, rows + more);
     }
 

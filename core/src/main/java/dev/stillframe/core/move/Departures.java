@@ -71,10 +71,7 @@ final class Departures {
                     move.epoch(),
                     move.tables(),
                     Bookmark.start(ledger.certified().stamp()));
-            tell(
-                    move.peer(),
-                    new MoveNote.Offer(
-                            first, Deployment.of(state().get(Deployment.key())).releases()));
+            tell(move.peer(), new MoveNote.Offer(first, Deployment.of(state().get(Deployment.key()))));
         }
     }
 
@@ -140,9 +137,8 @@ final class Departures {
     }
 
     private void supply(Move move, Bookmark from) {
-        long mostBytes = node.settings().logUnitBytes();
-        MoveNote.Parcel parcel = Parcels.pack(ledger, move, from, mostBytes);
-        if (parcel == null) {
+        Copy copy = Copy.next(ledger, move.rows(), from, node.settings().logUnitBytes());
+        if (copy == null) {
             Watch watch = watchOf(move);
             watch.restarts += from.equals(watch.lost) ? 0 : 1;
             watch.lost = from;
@@ -152,10 +148,20 @@ final class Departures {
             }
             return;
         }
-        tell(move.peer(), parcel);
-        boolean caughtUp = from.next() == null
-                && parcel.to().height() == ledger.certified().height();
-        if (caughtUp && move.phase() == Move.Phase.LEAVING) {
+        boolean frozen = move.phase() == Move.Phase.FROZEN;
+        long ids = ledger.certified().header().tally().ids();
+        tell(
+                move.peer(),
+                new MoveNote.Parcel(
+                        move.shard(),
+                        move.id(),
+                        from,
+                        copy.to(),
+                        copy.changes(),
+                        frozen,
+                        frozen && copy.isWhole(),
+                        ids));
+        if (!frozen && from.next() == null && copy.isWhole()) {
             steps.from(move, 0, edit -> move.in(Move.Phase.FROZEN).store(edit.state()));
         }
     }

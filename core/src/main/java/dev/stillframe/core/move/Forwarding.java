@@ -76,7 +76,8 @@ final class Forwarding {
             steps.take(Topology.groupName(news.group()) + " says", news.stamp(), edit -> {
                 Homes before = Homes.of(edit.state());
                 Homes after = withoutDepartures(merged(before, news), before, edit.state());
-                if (!after.equals(before)) {
+                // A group that takes part in a resharding hears of its end from its coordinator.
+                if (!after.equals(before) && !Move.isBarred(edit.state())) {
                     edit.place(after);
                 }
             });
@@ -94,7 +95,12 @@ final class Forwarding {
                 merged.put(shard, home);
             }
         });
-        return new Homes(merged);
+        SortedMap<String, Homes.Count> counts = new TreeMap<>(known.resharded());
+        news.homes()
+                .resharded()
+                .forEach((service, count) ->
+                        counts.merge(service, count, (old, _) -> old.generation() < count.generation() ? count : old));
+        return new Homes(merged, counts);
     }
 
     /** Nor may anything else take one away. Its own shard can have a later home only while it is frozen here. */
@@ -104,7 +110,7 @@ final class Forwarding {
                 .filter(Move::isDeparture)
                 .forEach(move ->
                         kept.compute(move.shard(), (shard, _) -> before.moved().get(shard)));
-        return new Homes(kept);
+        return new Homes(kept, merged.resharded());
     }
 
     private boolean lacksOurs(MoveNote.@Nullable Whereabouts word) {

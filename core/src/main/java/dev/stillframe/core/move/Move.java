@@ -66,6 +66,11 @@ public record Move(String shard, long id, Phase phase, int peer, long epoch, Lis
         return move != null && !move.isDeparture() && move.phase != Phase.CLAIMED;
     }
 
+    /** Whether a resharding is under way, which no move may disturb. */
+    static boolean isBarred(Rows state) {
+        return state.get(StateKeys.Space.RESHARDS.key().toBytes()) != null;
+    }
+
     static Move read(Decoder in) {
         int format = in.u8();
         if (format != FORMAT) {

@@ -1,19 +1,18 @@
 package dev.stillframe.core.move;
 
+import dev.stillframe.core.catalog.Deployment;
 import dev.stillframe.core.catalog.Homes;
-import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.ledger.Changes;
 import dev.stillframe.core.link.LinkMessage;
 import dev.stillframe.core.link.Tag;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
-import java.util.List;
 
 /** What one leader tells another about moves. Each says only what its group has certified, and may be lost or repeated. */
 public sealed interface MoveNote extends LinkMessage {
     /** Asks the target to take a shard. {@code move} is the target's first row. */
-    record Offer(Move move, List<Release> releases) implements MoveNote {}
+    record Offer(Move move, Deployment deployment) implements MoveNote {}
 
     /** The target's row at a stamp, whenever it changes and from time to time. Its peer is the target here. */
     record Arrival(Move move, long stamp) implements MoveNote {}
@@ -48,7 +47,7 @@ public sealed interface MoveNote extends LinkMessage {
 
     static MoveNote read(Decoder in) {
         return switch (in.below(7)) {
-            case 0 -> new Offer(Move.read(in), in.list(Release::read));
+            case 0 -> new Offer(Move.read(in), Deployment.of(in.bytes()));
             case 1 -> new Arrival(Move.read(in), in.i64());
             case 2 -> new Decline(in.string(), in.i64(), in.string());
             // The batch's array is used again, so the changes need their own.
@@ -76,7 +75,8 @@ public sealed interface MoveNote extends LinkMessage {
     @Override
     default void write(Encoder out) {
         switch (this) {
-            case Offer offer -> offer.move().write(out.u8(0)).list(offer.releases(), Release::write);
+            case Offer offer ->
+                offer.move().write(out.u8(0)).bytes(offer.deployment().toBytes());
             case Arrival arrival -> arrival.move().write(out.u8(1)).i64(arrival.stamp());
             case Decline decline ->
                 out.u8(2).string(decline.shard()).i64(decline.id()).string(decline.reason());

@@ -15,6 +15,9 @@ public record MoveProgress(Stage stage, int group, long copiedRows, long rows) {
     public enum Stage {
         /** Another group must be asked. */
         ELSEWHERE,
+
+        /** A resharding must end first. */
+        WAITING,
         COPYING,
         HANDING_OVER,
 

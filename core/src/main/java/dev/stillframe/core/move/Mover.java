@@ -13,6 +13,7 @@ import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Hold;
 import dev.stillframe.core.frame.Leaders;
 import dev.stillframe.core.ledger.Ledger;
+import dev.stillframe.core.link.LinkMessage;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.state.Rows;
 import dev.stillframe.core.state.WritableRows;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** One term's work on moves. While none is under way, it looks up two rows for each block and does nothing else. */
 public final class Mover {
     /** How long the reason for giving up is the answer to the same command. */
-    static final long TOLD_MICROS = 2_000_000;
+    public static final long TOLD_MICROS = 2_000_000;
 
     private static final long REPEAT_MICROS = 100_000;
 
@@ -53,7 +54,7 @@ public final class Mover {
         this.rearranged = rearranged;
     }
 
-    static void tell(Node node, Leaders leaders, int group, MoveNote note) {
+    public static void tell(Node node, Leaders leaders, int group, LinkMessage note) {
         if (node.topology().hasGroup(group)) {
             node.send(leaders.node(group), note);
         }
@@ -105,6 +106,9 @@ public final class Mover {
         if (to == home) {
             Stream.ofNullable(move).forEach(unwanted -> unwanted.forget(state));
             return new MoveProgress(MoveProgress.Stage.DONE, home, 0, 0);
+        }
+        if (move == null && Move.isBarred(state)) {
+            return new MoveProgress(MoveProgress.Stage.WAITING, home, 0, 0);
         }
         if (move == null) {
             move = begin(state, shard, stamp, to);

@@ -34,7 +34,9 @@ public final class Retirement {
     static List<String> request(WritableRows state, Catalog catalog, long stamp, Node node, Forwarding forwarding)
             throws Refusal {
         if (!hasBegun(state)) {
-            List<String> moves = Move.all(state).stream().map(Move::describe).toList();
+            List<String> moves = Move.isBarred(state)
+                    ? List.of("a service is being resharded")
+                    : Move.all(state).stream().map(Move::describe).toList();
             if (!moves.isEmpty()) {
                 return moves;
             }

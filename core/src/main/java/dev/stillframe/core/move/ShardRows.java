@@ -15,7 +15,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Which rows of a group's state are one shard's: its tables, idempotency keys, queues, failed messages and timers. */
-final class ShardRows {
+public final class ShardRows {
     /** Spaces whose keys go on with the shard's name. */
     private static final List<StateKeys.Space> OWN_SPACES = List.of(
             StateKeys.Space.KEYED_RECEIPTS,
@@ -40,7 +40,7 @@ final class ShardRows {
     private final NavigableSet<byte[]> prefixes = new TreeSet<>(Arrays::compareUnsigned);
 
     /** Some rows, and the key from which to go on, or null if there are no more. */
-    record Page(List<Entry> rows, byte @Nullable [] next) {}
+    public record Page(List<Entry> rows, byte @Nullable [] next) {}
 
     ShardRows(String shard, List<Long> tables) {
         this.shard = shard;
@@ -49,8 +49,18 @@ final class ShardRows {
         tables.forEach(table -> prefixes.add(new Encoder().i64(table).toBytes()));
     }
 
+    /** Only these tables, and the idempotency keys of these shards. */
+    public ShardRows(List<Long> tables, List<String> shards) {
+        this.shard = "";
+        tables.forEach(table -> prefixes.add(new Encoder().i64(table).toBytes()));
+        for (String name : shards) {
+            prefixes.add(StateKeys.Space.KEYED_RECEIPTS.key().string(name).toBytes());
+            prefixes.add(StateKeys.Space.KEYED_BUNDLES.key().string(name).toBytes());
+        }
+    }
+
     /** Such rows get new keys in a new group, and expire there by themselves. */
-    static boolean isReceipt(byte[] key) {
+    public static boolean isReceipt(byte[] key) {
         return startsWith(key, RECEIPTS) || startsWith(key, OLD_RECEIPTS);
     }
 
@@ -68,7 +78,7 @@ final class ShardRows {
     }
 
     /** Deletes about {@code mostBytes} of its rows, and returns them. Receipts of format 1 are left to expire. */
-    Page purge(Steps.Edit edit, long mostBytes) {
+    public Page purge(Steps.Edit edit, long mostBytes) {
         Page page = page(edit.state(), new byte[0], mostBytes, false);
         for (Entry row : page.rows()) {
             if (isReceipt(row.key())) {
@@ -112,7 +122,7 @@ final class ShardRows {
         return new Page(rows, null);
     }
 
-    long estimate(Snapshot state) {
+    public long estimate(Snapshot state) {
         return prefixes.stream()
                 .filter(prefix -> !startsWith(prefix, RECEIVED))
                 .mapToLong(prefix -> state.estimateRows(prefix, StateKeys.after(prefix)))

@@ -38,7 +38,7 @@ public final class Steps {
         this.runner = runner;
     }
 
-    void take(String subject, long after, Consumer<Edit> step) {
+    public void take(String subject, long after, Consumer<Edit> step) {
         if (waiting.add(subject)) {
             runner.run(after, step, () -> waiting.remove(subject));
         }

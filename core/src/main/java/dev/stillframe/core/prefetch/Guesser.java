@@ -7,6 +7,7 @@ import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -140,14 +141,15 @@ public final class Guesser {
     private static @Nullable Shard shardOf(
             Plan plan, Plan.Guess guess, Shard own, @Nullable Object[] values, int base) {
         ServiceType service = guess.table().service();
+        List<Shard> shards = own.placement().shardsOf(service);
         if (guess.shard() == Plan.NO_CLUE) {
-            return guess.index() == Plan.OWN_SHARD
-                    ? own
-                    : own.placement().shardsOf(service).get(guess.index());
+            // The service may have had more shards when this was learnt.
+            return guess.index() == Plan.OWN_SHARD ? own : shards.get(guess.index() % shards.size());
         }
         Object shardKey = values[base + guess.shard()];
+
         return shardKey == null || !Plan.fitsInKey(shardKey)
                 ? null
-                : own.placement().shardsOf(service).get(service.shardOf(plan.clues[guess.shard()].leaf(), shardKey));
+                : shards.get(service.shardOf(plan.clues[guess.shard()].leaf().shardHash(shardKey), shards.size()));
     }
 }

@@ -121,7 +121,10 @@ final class Tally {
                 }
             }
             if (service.isSharded()
-                    && service.shardOf(clue.path().leaf(), value) == row.shard().index()) {
+                    && service.shardOf(
+                                    clue.path().leaf().shardHash(value),
+                                    row.shard().count())
+                            == row.shard().index()) {
                 cast.forShard.merge(clue, 1, Integer::sum);
             }
         });

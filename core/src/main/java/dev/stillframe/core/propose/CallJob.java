@@ -1,5 +1,7 @@
 package dev.stillframe.core.propose;
 
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.block.Identity;
 import dev.stillframe.core.block.Item;
 import dev.stillframe.core.block.Receipt;
@@ -12,13 +14,16 @@ import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.call.Result;
 import dev.stillframe.core.catalog.Catalog;
+import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.move.Move;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.reshard.Reshard;
 import dev.stillframe.core.submit.Command;
 import dev.stillframe.core.submit.Parsed;
 import dev.stillframe.core.submit.Settled;
 import dev.stillframe.core.wire.HeapBytes;
 import dev.stillframe.core.work.Subject;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A client's update, from its arrival at the leader until it is in a block or refused. */
@@ -26,9 +31,13 @@ final class CallJob implements Job {
     private final Leading leading;
     private final Node node;
     private final Ticket ticket;
-    private final Request request;
     private final boolean mayHaveRun;
-    private final Trial trial;
+    private Request request;
+    private Trial trial;
+
+    /** That of its service when it last found its shard. */
+    private long generation;
+
     private @Nullable Parsed parsed;
 
     CallJob(Leading leading, Ticket ticket, Command.Call call) {
@@ -70,6 +79,12 @@ final class CallJob implements Job {
         // The receipt comes first. Until it is known to be missing, a refusal could deny what an earlier copy did.
         String key = request.idempotencyKey();
         Receipt receipt = findReceipt(cut);
+        if (receipt == null && isFromBeforeResharding(cut)) {
+            if (!readdress(cut)) {
+                return false;
+            }
+            receipt = findReceipt(cut);
+        }
         if (receipt != null) {
             return replay(cut, receipt);
         }
@@ -87,6 +102,10 @@ final class CallJob implements Job {
         if (Move.isPaused(cut.run().state(), request.service())) {
             return false;
         }
+        Reshard reshard = cut.reshard();
+        if (reshard != null && reshard.holds(request.service())) {
+            return false;
+        }
         if (key != null) {
             Room.checkKeys(node.settings(), cut);
         }
@@ -96,7 +115,7 @@ final class CallJob implements Job {
         }
         Trial.Ready ready = trial.attempt(cut, makerOf(call));
 
-        if (ready == null) {
+        if (ready == null || cut.holdsMessagesOf(ready.execution())) {
             return false;
         }
         Room.check(leading, cut, ready, Room.Sender.CLIENT);
@@ -104,6 +123,34 @@ final class CallJob implements Job {
         var item = new Item.Call(
                 request.service(), request.method(), call.argument(), request.caller(), identity, ready.inputs());
         reply(cut, cut.run().receiptOf(item, cut.add(item, ready.execution()).result()));
+        return true;
+    }
+
+    private boolean isFromBeforeResharding(Cut cut) {
+        Shard first = cut.run().catalog().reshardedAs(request.service());
+        return first != null
+                && cut.run().catalog().homes().generationOf(first.service().name()) != generation;
+    }
+
+    /** Finds its shard by its key, since the node that sent it may have known other shards. Returns false if it must wait. */
+    private boolean readdress(Cut cut) throws Refusal {
+        Catalog catalog = cut.run().catalog();
+        ServiceType service =
+                Objects.requireNonNull(catalog.reshardedAs(request.service())).service();
+        ServiceMethod method = service.method(request.method());
+        boolean current = parsed != null && catalog.isShard(parsed.shard()) && parsed.holdsFor(catalog);
+        if (!current && method != null && method.hasShardKey()) {
+            Request byKey = request.to(service.name());
+            Subject subject = Parsed.subjectOf(byKey);
+            if (!cut.admits(subject)) {
+                return false;
+            }
+            parsed = cut.guarded(subject, () -> Parsed.of(byKey, catalog, node.limits(), node.group()));
+            request = request.to(parsed.shard());
+        }
+        generation = catalog.homes().generationOf(service.name());
+        // What an earlier try read lay in other tables.
+        trial = new Trial(leading, ticket.forward().after(), ticket.deadlineAt());
         return true;
     }
 

@@ -22,6 +22,7 @@ import dev.stillframe.core.ledger.Header;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.reproduce.Proposal;
+import dev.stillframe.core.reshard.Reshard;
 import dev.stillframe.core.run.Logged;
 import dev.stillframe.core.state.WritableRows;
 import dev.stillframe.core.work.Guard;
@@ -74,6 +75,8 @@ final class Cut {
     private long wantedSeal;
     private boolean wanted;
     private boolean closed;
+    private boolean reshardKnown;
+    private @Nullable Reshard reshard;
     private @Nullable Product product;
 
     /** {@code branch} is as in {@link ReceiptIndex.View}. */
@@ -158,6 +161,24 @@ final class Cut {
                 || run.addedBytes() >= FULL_ADDED_BYTES;
     }
 
+    /** The resharding under way, if any. It is for updates, which come after all that can change it. */
+    @Nullable
+    Reshard reshard() {
+        if (!reshardKnown) {
+            reshardKnown = true;
+            reshard = Reshard.of(run.state());
+        }
+        return reshard;
+    }
+
+    /** Whether an update must wait, since it sends to a service that is being resharded. */
+    boolean holdsMessagesOf(Execution execution) {
+        Reshard held = reshard();
+        return held != null
+                && execution.transaction().postings().stream()
+                        .anyMatch(posting -> held.holds(posting.channel().to()));
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -178,7 +199,7 @@ final class Cut {
 
     void add(Item item) {
         run.apply(item);
-        closed |= item instanceof Item.Activate;
+        closed |= item instanceof Item.Activate || item instanceof Item.Place;
     }
 
     /** Adds an update, given its last run, or null if it failed without one. */

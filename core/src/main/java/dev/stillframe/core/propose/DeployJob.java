@@ -66,6 +66,7 @@ final class DeployJob implements Job {
         if (placement == null || cut.stamp() <= ticket.forward().after()) {
             return false;
         }
+        placement = placement.with(Homes.of(cut.run().state()));
         List<String> obstacles = obstacles(cut, placement);
         if (obstacles == null) {
             return false;

@@ -1,5 +1,6 @@
 package dev.stillframe.core.propose;
 
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.block.Execution;
 import dev.stillframe.core.block.Inputs;
 import dev.stillframe.core.block.Item;
@@ -7,7 +8,9 @@ import dev.stillframe.core.block.Task;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Refusal;
+import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Leftovers;
+import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.message.Channel;
@@ -20,7 +23,11 @@ import dev.stillframe.core.message.WaitingQueue;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.move.Move;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.reshard.Reshard;
+import dev.stillframe.core.run.Arguments;
+import dev.stillframe.core.work.Subject;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +131,10 @@ final class InboxJob implements Job {
     @Override
     public boolean attempt(Cut cut) {
         boolean elsewhere = cut.run().catalog().groupOf(channel.to(), node.group()) != node.group();
-        if (elsewhere || Move.isPaused(cut.run().state(), channel.to())) {
+        Reshard reshard = cut.reshard();
+        if (elsewhere
+                || Move.isPaused(cut.run().state(), channel.to())
+                || (reshard != null && reshard.stops(channel))) {
             trial = null;
             cause = null;
             // The sender hears where the shard has gone, and sends them there.
@@ -165,11 +175,48 @@ final class InboxJob implements Job {
             trial = trialOf(leading, message);
         }
         try {
+            Shard heir = heirOf(cut, message);
+            if (heir != null) {
+                return passOn(cut, message, heir);
+            }
             Trial.Ready ready = trial.attempt(cut, taskOf(leading, message));
-            return ready != null && admit(cut, message, ready);
+            Reshard reshard = cut.reshard();
+            boolean draining = reshard != null && reshard.drains(channel);
+            return ready != null && (draining || !cut.holdsMessagesOf(ready.execution())) && admit(cut, message, ready);
         } catch (Refusal e) {
             return refused(cut, message, e.failure());
         }
+    }
+
+    /** The shard that now has a message's key, if that is another. Only a timer outlives a resharding, and has no callback. */
+    private @Nullable Shard heirOf(Cut cut, Message message) throws Refusal {
+        Catalog catalog = cut.run().catalog();
+        Subject subject = Task.subjectOf(message);
+        if (catalog.reshardedAs(channel.to()) == null
+                || message.letter().callback() != null
+                || message.letter().reply() != null
+                || !cut.admits(subject)) {
+            return null;
+        }
+        Shard addressed = catalog.shard(channel.to());
+        ServiceMethod handler =
+                addressed.method(message.letter().method(), message.letter().kind());
+        Shard owner = cut.guarded(
+                subject,
+                () -> Arguments.convert(
+                        addressed,
+                        node.limits(),
+                        Code.SERVICE_ERROR,
+                        () -> Objects.requireNonNullElse(
+                                addressed.siblingFor(handler, handler.argument().fromBytes(subject.argument())),
+                                addressed)));
+        return owner == addressed ? null : owner;
+    }
+
+    private boolean passOn(Cut cut, Message message, Shard heir) {
+        cut.add(failed(cut, message, new Failure(Code.UNAVAILABLE, "passed on to " + heir.name())), null);
+        Mail.post(leading, cut, new Channel(channel.to(), heir.name()), heir.group(), message.letter());
+        return true;
     }
 
     private boolean admit(Cut cut, Message message, Trial.Ready ready) throws Refusal {

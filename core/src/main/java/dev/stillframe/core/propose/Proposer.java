@@ -3,8 +3,10 @@ package dev.stillframe.core.propose;
 import dev.stillframe.core.block.BlockRun;
 import dev.stillframe.core.block.Item;
 import dev.stillframe.core.block.ReceiptIndex;
+import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Catalogs;
 import dev.stillframe.core.consensus.Raft;
@@ -26,15 +28,19 @@ import dev.stillframe.core.move.Steps;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.read.Inquiries;
 import dev.stillframe.core.reproduce.Finding;
+import dev.stillframe.core.reshard.KeySurvey;
+import dev.stillframe.core.reshard.Resharder;
 import dev.stillframe.core.submit.Command;
 import dev.stillframe.core.submit.Forward;
 import dev.stillframe.core.work.Guard;
 import dev.stillframe.core.work.ServiceJobs;
+import dev.stillframe.core.work.Subject;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -65,6 +71,7 @@ public final class Proposer {
     private final Crowding crowding;
     private final Mail mail;
     private final Mover mover;
+    private final Resharder resharder;
     private final JobQueue chores = new JobQueue(this::ended);
     private final JobQueue updates = new JobQueue(this::ended);
 
@@ -132,6 +139,7 @@ public final class Proposer {
         this.mail = new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(job)));
         var steps = new Steps((after, step, logged) -> turnstile.pass(() -> add(new StepJob(after, step, logged))));
         this.mover = new Mover(node, ledger, parts.leaders(), steps, hold, leading.courier()::rearranged);
+        this.resharder = new Resharder(node, ledger, parts.catalogs(), parts.leaders(), steps);
     }
 
     public Replies replies() {
@@ -185,6 +193,17 @@ public final class Proposer {
             case Command.RetireGroup _ ->
                 new RequestJob(
                         ticket, cut -> mover.retire(cut.writes(), cut.run().catalog(), cut.stamp()));
+            case Command.SurveyKeys survey -> new RequestJob(ticket, true, cut -> surveyKeys(cut, survey.service()));
+            case Command.ReshardService reshard ->
+                new RequestJob(
+                        ticket,
+                        cut -> resharder.request(
+                                cut.writes(),
+                                cut.run().catalog(),
+                                cut.stamp(),
+                                reshard.service(),
+                                reshard.shards(),
+                                reshard.keys()));
             case Command.Barrier _ ->
                 cut -> {
                     cut.want();
@@ -192,6 +211,20 @@ public final class Proposer {
                     return true;
                 };
         };
+    }
+
+    private Answer surveyKeys(Cut cut, String service) throws Refusal {
+        var subject = new Subject(service, "(its records)", new byte[0]);
+        if (!cut.admits(subject)) {
+            throw new Refusal(Code.UNAVAILABLE, "the rows of " + service + " are being read on another node");
+        }
+        return cut.guarded(
+                subject,
+                () -> KeySurvey.of(cut.run().state(), cut.run().catalog(), service, node.group(), node.limits()));
+    }
+
+    public Resharder resharder() {
+        return resharder;
     }
 
     public Mover mover() {
@@ -240,6 +273,7 @@ public final class Proposer {
         leading.seals().turn();
         leading.acknowledgements().turn(ownSeal);
         mover.turn();
+        resharder.turn();
         leading.courier().turn();
         boolean busy = jobCount() > 0
                 || leading.seals().wanted() > ledger.tip().stamp()
@@ -260,7 +294,8 @@ public final class Proposer {
     }
 
     public Stream<String> warnings() {
-        return Stream.concat(mover.warnings(), mail.warnings());
+        return Stream.of(mover.warnings(), resharder.warnings(), mail.warnings())
+                .flatMap(Function.identity());
     }
 
     public void gauges(BiConsumer<String, Long> gauge) {

@@ -3,7 +3,6 @@ package dev.stillframe.core.propose;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.catalog.Catalog;
-import dev.stillframe.core.catalog.Homes;
 import dev.stillframe.core.catalog.LeftKeys;
 import dev.stillframe.core.catalog.Leftovers;
 import dev.stillframe.core.catalog.PastReleases;
@@ -18,6 +17,7 @@ import dev.stillframe.core.message.Letter;
 import dev.stillframe.core.message.Timer;
 import dev.stillframe.core.move.Move;
 import dev.stillframe.core.move.Retirement;
+import dev.stillframe.core.reshard.Reshard;
 import dev.stillframe.core.state.Rows;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -93,8 +93,11 @@ final class Review {
 
     /** A move copies the tables that its shard had when it began, to a group that runs the same code. */
     private void checkMoves(int group) {
-        if (Retirement.hasBegun(state)
-                && next.with(Homes.of(state)).shards().anyMatch(shard -> shard.group() == group)) {
+        Reshard reshard = Reshard.of(state);
+        if (reshard != null && !reshard.isDecided()) {
+            obstacles.add(reshard.describe() + "; deploy when that is done");
+        }
+        if (Retirement.hasBegun(state) && next.shards().anyMatch(shard -> shard.group() == group)) {
             obstacles.add("a new service would lie in " + Topology.groupName(group)
                     + "; first finish `stillframe group remove " + Topology.groupName(group) + "`");
         }

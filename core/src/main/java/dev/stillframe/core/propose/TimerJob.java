@@ -3,6 +3,7 @@ package dev.stillframe.core.propose;
 import dev.stillframe.core.message.Timer;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.move.Move;
+import dev.stillframe.core.reshard.Reshard;
 import dev.stillframe.core.state.Rows;
 import java.util.List;
 
@@ -35,8 +36,12 @@ final class TimerJob implements Job {
     /** No bound on a queue holds a timer back: it takes no more room as a message, and its receiver may be down. */
     @Override
     public boolean attempt(Cut cut) {
+        Reshard reshard = Reshard.of(cut.run().state());
         for (String shard : activeShards(cut.run().state())) {
             for (Timer timer : Timer.due(cut.run().state(), shard, cut.stamp(), MOST_PER_SHARD)) {
+                if (reshard != null && reshard.holds(timer.channel().to())) {
+                    continue;
+                }
                 Timer.cancel(cut.writes(), shard, timer.id());
                 Mail.post(leading, cut, timer.channel(), timer.toGroup(), timer.letter());
                 leading.node().counters().increment(Counter.TIMERS_FIRED);

@@ -7,6 +7,7 @@ import dev.stillframe.core.message.FailedMessage;
 import dev.stillframe.core.message.FailedMessages;
 import dev.stillframe.core.message.Triage;
 import dev.stillframe.core.move.Move;
+import dev.stillframe.core.reshard.Reshard;
 import dev.stillframe.core.state.Rows;
 import java.util.List;
 import java.util.stream.Stream;
@@ -67,7 +68,8 @@ final class TriageJob implements Job {
     /** A retry is a new message from the shard to itself, whose letter still names the first sender. */
     private void settle(Cut cut, FailedMessage failed) {
         String shard = failed.message().channel().to();
-        if (Move.isPaused(cut.run().state(), shard)) {
+        Reshard reshard = Reshard.of(cut.run().state());
+        if (Move.isPaused(cut.run().state(), shard) || (reshard != null && reshard.holds(shard))) {
             return;
         }
         FailedMessages.remove(cut.writes(), failed);

@@ -18,6 +18,7 @@ import dev.stillframe.core.node.Node;
 import dev.stillframe.core.propose.Proposer;
 import dev.stillframe.core.reproduce.Finding;
 import dev.stillframe.core.reproduce.Proposal;
+import dev.stillframe.core.reshard.ReshardNote;
 import dev.stillframe.core.submit.Forward;
 import dev.stillframe.core.time.Hello;
 import dev.stillframe.core.wire.Decoder;
@@ -60,6 +61,11 @@ final class VoterDispatcher {
             case SHARD_MOVE -> {
                 if (proposer != null) {
                     proposer.mover().receive(MoveNote.read(in));
+                }
+            }
+            case RESHARD -> {
+                if (proposer != null) {
+                    proposer.resharder().receive(ReshardNote.read(in));
                 }
             }
             case STALLED -> {

@@ -34,7 +34,14 @@ public final class Arguments {
         }
         return convert(named.getFirst(), limits, Code.BAD_REQUEST, () -> {
             Object argument = method.argument().fromJson(request.argument());
-            return new Invocation(pick(named, method, method.shardOf(argument), nearGroup), method, argument);
+            return new Invocation(
+                    pick(
+                            named,
+                            method,
+                            method.shardOf(argument, named.getFirst().count()),
+                            nearGroup),
+                    method,
+                    argument);
         });
     }
 

@@ -15,7 +15,7 @@ public final class Callees {
         if (shards.size() == 1) {
             return shards.getFirst();
         }
-        int keyed = target.shardOf(argument);
+        int keyed = target.shardOf(argument, shards.size());
         if (keyed < 0 && !(target.hasShardKey() && target.kind() == ServiceMethod.Kind.READ)) {
             throw new IllegalArgumentException(
                     target.service().name() + " is sharded, and this call of " + target.name() + " has no shard key");
@@ -25,7 +25,7 @@ public final class Callees {
 
     public static Shard byIndex(Shard caller, ServiceMethod target, int index, @Nullable Object argument) {
         List<Shard> shards = caller.placement().shardsOf(target.service());
-        int keyed = target.shardOf(argument);
+        int keyed = target.shardOf(argument, shards.size());
         if (index < 0 || index >= shards.size() || (keyed >= 0 && keyed != index)) {
             throw new IllegalArgumentException(
                     "shard " + index + " of " + target.service().name() + " does not exist, or does not own this key");

@@ -60,11 +60,12 @@ public abstract class Run {
     }
 
     public final int shards(Class<?> service) {
-        return serviceOf(service).shards();
+        return shard.placement().shardsOf(serviceOf(service)).size();
     }
 
     public final int shardOf(Class<?> service, Object key) {
-        return serviceOf(service).shardOf(key);
+        ServiceType type = serviceOf(service);
+        return type.shardOf(type.shardHash(key), shards(service));
     }
 
     public final <A, R> R call(ReadMethod<A, R> read, A argument) {

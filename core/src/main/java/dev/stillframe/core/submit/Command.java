@@ -3,9 +3,11 @@ package dev.stillframe.core.submit;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.message.Triage;
+import dev.stillframe.core.reshard.Plan;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.wire.HeapBytes;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Something that only a group's leader can do. */
@@ -38,8 +40,14 @@ public sealed interface Command {
     /** Readies a group for its removal, or asks how far that has come. */
     record RetireGroup() implements Command {}
 
+    /** Asks what a group's rows of a service say about their shard keys. */
+    record SurveyKeys(String service) implements Command {}
+
+    /** Begins to change a service's number of shards, or asks how far that has come. */
+    record ReshardService(String service, int shards, SortedMap<String, String> keys) implements Command {}
+
     static Command read(Decoder in) {
-        return switch (in.below(8)) {
+        return switch (in.below(10)) {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
             case 1 -> new Barrier();
             case 2 -> new Install(Release.read(in), in.bytes());
@@ -47,6 +55,8 @@ public sealed interface Command {
             case 5 -> new Messages(Triage.read(in));
             case 6 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE));
             case 7 -> new RetireGroup();
+            case 8 -> new SurveyKeys(in.string());
+            case 9 -> new ReshardService(in.string(), in.below(Integer.MAX_VALUE), Plan.readKeys(in));
             default -> new Drop(in.string());
         };
     }
@@ -69,6 +79,10 @@ public sealed interface Command {
             case Messages messages -> messages.triage().write(out.u8(5));
             case MoveShard move -> out.u8(6).string(move.shard()).varint(move.group());
             case RetireGroup _ -> out.u8(7);
+            case SurveyKeys survey -> out.u8(8).string(survey.service());
+            case ReshardService reshard ->
+                Plan.writeKeys(
+                        reshard.keys(), out.u8(9).string(reshard.service()).varint(reshard.shards()));
             case Drop drop -> out.u8(4).string(drop.name());
         }
     }
@@ -77,7 +91,14 @@ public sealed interface Command {
         return switch (this) {
             case Call call -> (int) HeapBytes.of(call.request().argument().length);
             case Install install -> install.jar().length;
-            case Barrier _, Activate _, Drop _, Messages _, MoveShard _, RetireGroup _ -> 0;
+            case Barrier _,
+                    Activate _,
+                    Drop _,
+                    Messages _,
+                    MoveShard _,
+                    SurveyKeys _,
+                    ReshardService _,
+                    RetireGroup _ -> 0;
         };
     }
 }

@@ -72,13 +72,15 @@ class ProgramTest {
         ServiceMethod add = carts.method("add_to_cart");
         for (long user = 0; user < 100; user++) {
             Object argument = parse(add, "{\"user\": {\"value\": " + user + "}, \"count\": 1}");
-            assertThat(add.shardOf(argument))
-                    .isEqualTo(carts.method("owner").shardOf(user))
-                    .isEqualTo(carts.shardOf(user));
+            assertThat(add.shardOf(argument, 6))
+                    .isEqualTo(carts.method("owner").shardOf(user, 6))
+                    .isEqualTo(carts.shardOf(carts.shardHash(user), 6))
+                    .isEqualTo(add.shardOf(argument, 18) % 6);
         }
-        assertThat(IntStream.range(0, 100).map(carts::shardOf).distinct()).containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5);
-        assertThat(add.shardOf(null)).isEqualTo(-1);
-        assertThat(tax.method("rate").shardOf(null)).isEqualTo(-1);
+        assertThat(IntStream.range(0, 100).map(user -> carts.shardOf(user, 6)).distinct())
+                .containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5);
+        assertThat(add.shardOf(null, 6)).isEqualTo(-1);
+        assertThat(tax.method("rate").shardOf(null, 6)).isEqualTo(-1);
     }
 
     @Test

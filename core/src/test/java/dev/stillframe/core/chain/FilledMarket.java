@@ -8,6 +8,7 @@ import dev.stillframe.core.app.Allowance;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Homes;
@@ -71,8 +72,10 @@ final class FilledMarket {
                 (_, call, with) -> switch (call.getName()) {
                     case "shard" -> shard.index();
                     case "shards" -> shard.program().service((Class<?>) with[0]).shards();
-                    case "shardOf" ->
-                        shard.program().service((Class<?>) with[0]).shardOf(with[1]);
+                    case "shardOf" -> {
+                        ServiceType service = shard.program().service((Class<?>) with[0]);
+                        yield service.shardOf(service.shardHash(with[1]), service.shards());
+                    }
                     case "put" -> {
                         TableType table = Tables.own(shard, (Table<?, ?>) with[0]);
                         yield tables.computeIfAbsent(table, _ -> new ArrayList<>())

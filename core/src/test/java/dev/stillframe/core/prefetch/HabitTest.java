@@ -188,11 +188,11 @@ class HabitTest {
     }
 
     private Shard shardOf(long order) {
-        return placement.shardsOf(orders).get(orders.shardOf(order));
+        return placement.shardsOf(orders).get(orders.shardOf(orders.shardHash(order), orders.shards()));
     }
 
     private Shard homeOf(String name) {
-        return placement.shardsOf(people).get(people.shardOf(name));
+        return placement.shardsOf(people).get(people.shardOf(people.shardHash(name), people.shards()));
     }
 
     private String orderKey(long order) {

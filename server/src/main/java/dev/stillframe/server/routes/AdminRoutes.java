@@ -7,6 +7,7 @@ import static dev.stillframe.server.routes.Heads.post;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.core.call.Code;
+import dev.stillframe.core.catalog.Homes;
 import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.message.Triage;
@@ -17,6 +18,8 @@ import dev.stillframe.server.http.Route;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +62,8 @@ public final class AdminRoutes {
             case "/v1/admin/pin" -> ofVoter(pin(head));
             case "/v1/admin/pinned" -> ofVoter(pinned(head));
             case "/v1/admin/move" -> move(head);
+            case "/v1/admin/shard-keys" -> toLeader(head, Command.SurveyKeys::new);
+            case "/v1/admin/reshard" -> reshard(head);
             case "/v1/admin/retire" -> toLeader(head, _ -> new Command.RetireGroup());
             case "/v1/admin/roster" ->
                 post(head, new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
@@ -109,6 +114,20 @@ public final class AdminRoutes {
     private Route move(HttpRequest head) {
         int to = (int) parameter(head, "to", 0, Integer.MAX_VALUE);
         return toLeader(head, shard -> new Command.MoveShard(shard, to));
+    }
+
+    /** The body is the service's name, and a line {@code TABLE=PART} for each table that has rows. */
+    private Route reshard(HttpRequest head) {
+        int shards = (int) parameter(head, "shards", 1, Homes.MOST_SHARDS);
+        return toLeader(head, body -> {
+            SortedMap<String, String> keys = new TreeMap<>();
+            body.lines()
+                    .skip(1)
+                    .filter(line -> line.contains("="))
+                    .forEach(line -> keys.put(
+                            line.substring(0, line.lastIndexOf('=')), line.substring(line.lastIndexOf('=') + 1)));
+            return new Command.ReshardService(body.lines().findFirst().orElse(""), shards, keys);
+        });
     }
 
     /** Makes a command of the body, for the leader of the group that the query names. */

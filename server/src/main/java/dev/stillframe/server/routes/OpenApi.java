@@ -53,7 +53,7 @@ final class OpenApi {
                 boolean allowed = placement.shardsOf(service).stream().anyMatch(this::mayCall);
                 for (ServiceMethod method : service.methods()) {
                     if (allowed && mayCall(method)) {
-                        writePath(method);
+                        writePath(method, placement.shardsOf(service).size());
                     }
                 }
             }
@@ -87,7 +87,7 @@ final class OpenApi {
         out.writeEndObject();
     }
 
-    private void writePath(ServiceMethod method) throws IOException {
+    private void writePath(ServiceMethod method, int shards) throws IOException {
         boolean read = method.kind() == ServiceMethod.Kind.READ;
         String service = method.service().name();
         boolean byShard = method.service().isSharded() && !(method.hasShardKey() && caller.mayCall(service));
@@ -104,7 +104,7 @@ final class OpenApi {
         if (byShard) {
             out.writeRawValue("{\"name\":\"shard\",\"in\":\"path\",\"required\":true,\"schema\":"
                     + "{\"type\":\"integer\",\"minimum\":0,\"maximum\":"
-                    + (method.service().shards() - 1) + "}}");
+                    + (shards - 1) + "}}");
         }
         for (String header : read ? READ_HEADERS : UPDATE_HEADERS) {
             out.writeRawValue(reference("parameters/" + header));

@@ -215,12 +215,12 @@ class PlantedBugsTest {
                     "if (elsewhere && node.group() < 0 || node.group() < 0 && Move.isPaused("),
             new PlantedBug(
                     "A move leaves out the queues and keys that changed during its copy",
-                    "move/Parcels.java",
+                    "move/Copy.java",
                     "+ gather(block.internal(), shard, from, rows)",
                     ""),
             new PlantedBug(
                     "A move leaves out the rows that changed during its copy",
-                    "move/Parcels.java",
+                    "move/Copy.java",
                     "gather(block.changes(), shard, from, rows) +",
                     ""),
             new PlantedBug(

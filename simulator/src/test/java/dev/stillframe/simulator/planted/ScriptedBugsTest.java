@@ -30,6 +30,54 @@ class ScriptedBugsTest {
     private static final List<Case> CASES = List.of(
             new Case(
                     new PlantedBug(
+                            "A resharding lets updates in while it is frozen",
+                            "propose/CallJob.java",
+                            "reshard.holds(request.service())",
+                            "reshard.holds(\"\")"),
+                    "ReshardTest",
+                    "aSplitAndAMergeFailNoKeyedCallAndEveryFrameSeesEachRowOnce"),
+            new Case(
+                    new PlantedBug(
+                            "A resharding leaves idempotency keys with the old shard",
+                            "reshard/Sorter.java",
+                            "share(row, keys);",
+                            ""),
+                    "ReshardTest",
+                    "aSplitAndAMergeFailNoKeyedCallAndEveryFrameSeesEachRowOnce"),
+            new Case(
+                    new PlantedBug(
+                            "A resharding does not wait for messages on their way",
+                            "reshard/Coordinator.java",
+                            "boolean quiet = sent ==",
+                            "boolean quiet = sent >="),
+                    "ReshardTest",
+                    "messagesStayInOrderForEachKeyAndTimersFindTheirShard"),
+            new Case(
+                    new PlantedBug(
+                            "A resharding does not check a row's shard key",
+                            "reshard/Sorter.java",
+                            "return fits ?",
+                            "return hash.isPresent() ?"),
+                    "ReshardTest",
+                    "aRowThatDoesNotHoldItsShardKeyUndoesIt"),
+            new Case(
+                    new PlantedBug(
+                            "A resharding's timer runs in the old shard",
+                            "propose/InboxJob.java",
+                            "return owner == addressed ? null : owner;",
+                            "return null;"),
+                    "ReshardTest",
+                    "messagesStayInOrderForEachKeyAndTimersFindTheirShard"),
+            new Case(
+                    new PlantedBug(
+                            "A resharding is seen in part by a call with no key",
+                            "chain/Question.java",
+                            "? callee.siblingFor(read, value) : null;",
+                            "? callee.siblingFor(read, value) : callee;"),
+                    "ReshardTest",
+                    "aSplitAndAMergeFailNoKeyedCallAndEveryFrameSeesEachRowOnce"),
+            new Case(
+                    new PlantedBug(
                             "A replica with no vote counts toward a majority",
                             "consensus/Quorum.java",
                             "if (replica >= replicas)",
@@ -75,7 +123,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A copy goes on though its changes are lost",
-                            "move/Parcels.java",
+                            "move/Copy.java",
                             "long height = from.isAtStart() ?",
                             "long height = from.next() != null ?"),
                     "ShardMoveTest",

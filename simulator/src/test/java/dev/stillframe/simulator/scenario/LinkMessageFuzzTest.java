@@ -13,6 +13,7 @@ import dev.stillframe.core.link.Tag;
 import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.Stalled;
 import dev.stillframe.core.read.Samples;
+import dev.stillframe.core.reshard.ReshardNote;
 import dev.stillframe.core.submit.Command;
 import dev.stillframe.core.wire.Decoder;
 import dev.stillframe.core.wire.Encoder;
@@ -136,6 +137,11 @@ class LinkMessageFuzzTest {
         recent.put(
                 Tag.STALLED,
                 new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), stalled.toBytes()))));
+        var decision = new Encoder();
+        new ReshardNote.Decision(1, true, 2).write(decision);
+        recent.put(
+                Tag.RESHARD,
+                new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), decision.toBytes()))));
         cluster.machine(0).replica().survey().poll();
         Machine blank = cluster.machine(3 + (cluster.awaitLeader(1).node() + 1) % 3);
         int trailing = (cluster.awaitLeader(0).node() + 1) % 3;

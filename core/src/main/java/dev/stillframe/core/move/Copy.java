@@ -1,8 +1,11 @@
 package dev.stillframe.core.move;
 
+import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Changes;
 import dev.stillframe.core.ledger.Ledger;
+import dev.stillframe.core.state.Snapshot;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -11,20 +14,26 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Packs a leaving shard's certified rows. It keeps nothing between parcels, so a copy holds no snapshot back. */
-final class Parcels {
-    private Parcels() {}
+/**
+ * The next piece of a copy of some certified rows. Nothing is kept between pieces, so a copy holds no snapshot back.
+ *
+ * @param changes what has changed in the rows that were copied before, and the next that were not
+ * @param isWhole whether the copy then equals the newest certified height
+ */
+public record Copy(Changes changes, Bookmark to, boolean isWhole) {
+    /** A copy stops here, so that it leaves room for the group's own updates. */
+    private static final int FULL_PERCENT = 90;
 
-    /**
-     * What has changed in the rows that the target has, and then the next that it lacks. Null if those changes have left
-     * the window.
-     */
-    static MoveNote.@Nullable Parcel pack(Ledger ledger, Move move, Bookmark from, long mostBytes) {
+    public static boolean hasRoom(Settings settings, Snapshot state, long moreBytes) {
+        return state.bytes() + moreBytes <= settings.heapShareBytes(Limit.STATE_HEAP_PERCENT) / 100 * FULL_PERCENT;
+    }
+
+    /** Null if the changes since the bookmark have left the window. */
+    public static @Nullable Copy next(Ledger ledger, ShardRows shard, Bookmark from, long mostBytes) {
         AppliedBlock certified = ledger.certified();
         if (!from.isAtStart() && from.height() < ledger.oldest().height()) {
             return null;
         }
-        ShardRows shard = move.rows();
         SortedMap<byte[], Optional<byte[]>> rows = new TreeMap<>(Arrays::compareUnsigned);
         long height = from.isAtStart() ? certified.height() : from.height();
         long bytes = 0;
@@ -42,16 +51,10 @@ final class Parcels {
         }
         Changes.Builder changes = new Changes.Builder();
         rows.forEach((key, value) -> value.ifPresentOrElse(row -> changes.put(key, row), () -> changes.delete(key)));
-        boolean frozen = move.phase() == Move.Phase.FROZEN;
-        return new MoveNote.Parcel(
-                move.shard(),
-                move.id(),
-                from,
-                new Bookmark(height, certified.stamp(), next, copied),
+        return new Copy(
                 changes.build(),
-                frozen,
-                frozen && next == null && height == certified.height(),
-                certified.header().tally().ids());
+                new Bookmark(height, certified.stamp(), next, copied),
+                next == null && height == certified.height());
     }
 
     private static long gather(Changes changes, ShardRows shard, Bookmark from, Map<byte[], Optional<byte[]>> rows) {

@@ -1,0 +1,43 @@
+package dev.stillframe.cli;
+
+import dev.stillframe.cluster.AdminClient;
+import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.ServiceResharder;
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "reshard",
+        description = "Changes a service's number of shards, while it serves.",
+        footer =
+                "New shards lie beside those that they came from. `stillframe balance` spreads them. If this is interrupted, run it again.")
+final class ReshardCommand implements Runnable {
+    @Parameters(index = "0", paramLabel = "SERVICE", description = "Such as pricing.")
+    String service = "";
+
+    @Parameters(index = "1", paramLabel = "N", description = "How many shards it is to have.")
+    int shards;
+
+    @Option(
+            names = "--key",
+            paramLabel = "TABLE=PART",
+            description =
+                    "Where a table's rows hold their shard key, such as key or value.user, if they are too few to show it.")
+    Map<String, String> keys = new TreeMap<>();
+
+    @Mixin
+    ClusterOption cluster = new ClusterOption();
+
+    @Override
+    public void run() {
+        ClusterFolder folder = cluster.open();
+        try (var admin = new AdminClient(folder)) {
+            new ServiceResharder(folder.config(), admin, System.err::println).reshard(service, shards, keys);
+        }
+        System.out.println(service + " has " + shards + (shards == 1 ? " shard" : " shards"));
+    }
+}

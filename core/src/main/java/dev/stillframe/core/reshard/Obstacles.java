@@ -1,0 +1,88 @@
+package dev.stillframe.core.reshard;
+
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.call.Code;
+import dev.stillframe.core.call.Refusal;
+import dev.stillframe.core.catalog.Catalog;
+import dev.stillframe.core.catalog.Leftovers;
+import dev.stillframe.core.catalog.Shard;
+import dev.stillframe.core.message.Channel;
+import dev.stillframe.core.message.FailedMessages;
+import dev.stillframe.core.message.Timer;
+import dev.stillframe.core.move.Move;
+import dev.stillframe.core.state.Rows;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Why a group cannot take part in a resharding. */
+final class Obstacles {
+    private Obstacles() {}
+
+    static List<Shard> shardsOf(Catalog catalog, String service) throws Refusal {
+        List<Shard> shards = catalog.service(service);
+        if (shards == null) {
+            throw new Refusal(Code.NOT_FOUND, "no service named " + service + " is deployed");
+        }
+        if (!shards.getFirst().service().isSharded()) {
+            throw new Refusal(
+                    Code.BAD_REQUEST,
+                    service
+                            + " was deployed without shards, so its methods and rows have no shard keys that were ever used. Add a sharded service, and send it the rows");
+        }
+        return shards;
+    }
+
+    /** Whether it has a handler or a callback, or this group has exchanged messages with it. */
+    static boolean hasMessages(Rows state, List<Shard> shards) {
+        Set<String> names = shards.stream().map(Shard::name).collect(Collectors.toSet());
+        return shards.getFirst().service().methods().stream()
+                        .anyMatch(method -> method.isLinked() && method.kind() != ServiceMethod.Kind.READ)
+                || Channel.all(state).stream()
+                        .anyMatch(channel -> names.contains(channel.from()) || names.contains(channel.to()));
+    }
+
+    /** What must hold when a group begins. */
+    static @Nullable String atFirst(Rows state, Catalog catalog, Plan plan, int group) {
+        List<Shard> shards = Objects.requireNonNullElse(catalog.service(plan.service()), List.of());
+        if (shards.size() != plan.holders().size()
+                || shards.stream()
+                        .anyMatch(shard ->
+                                (shard.group() == group) != (plan.holders().get(shard.index()) == group))) {
+            return "its shards have just changed: try again";
+        }
+        for (Move move : Move.all(state)) {
+            if (move.phase() != Move.Phase.PURGING || (plan.covers(move.shard()) && !catalog.isShard(move.shard()))) {
+                return move.describe() + ": try again when that is done";
+            }
+        }
+        for (Leftovers.Table table : Leftovers.of(state).tables()) {
+            if (table.service().equals(plan.service())) {
+                return "the removed table " + table
+                        + " has rows: first deploy a version that has it, or `stillframe drop " + table + "`";
+            }
+        }
+        for (int index = shards.size(); index < plan.shards(); index++) {
+            String name = Shard.nameOf(plan.service(), index);
+            if (catalog.service(name) != null || Leftovers.of(state).serviceOf(name) != null) {
+                return "another service has the name " + name;
+            }
+        }
+        return atLast(state, shards, plan);
+    }
+
+    /** What must still hold when it is frozen. */
+    static @Nullable String atLast(Rows state, List<Shard> shards, Plan plan) {
+        if (plan.merges() && hasMessages(state, shards)) {
+            return "it sends or handles messages, whose queues cannot be merged. Move its shards into one group instead";
+        }
+        if (Timer.shards(state).stream().anyMatch(plan::covers)) {
+            return "it has timers, and nothing says which new shard may cancel each. Try again when none waits";
+        }
+        return FailedMessages.shards(state).stream().anyMatch(plan::covers)
+                ? "it has failed messages. Retry or drop them first"
+                : null;
+    }
+}

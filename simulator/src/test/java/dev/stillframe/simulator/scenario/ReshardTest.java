@@ -1,0 +1,273 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.submit.Command;
+import dev.stillframe.simulator.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A service gets more shards, or fewer, while it serves. */
+class ReshardTest {
+    private static final String SOURCE = """
+            @Application(name = "shop", services = {Prices.class, Stock.class, Front.class}) class Shop {}
+            record Note(int product, long number) {}
+            record Tag(String text, int product) {}
+            record Take(@ShardKey int product, long number) {}
+            @Service(name = "prices", shards = 2) class Prices {
+                static final Table<Integer, Integer> CENTS = Table.of("cents", Integer.class, Integer.class);
+                static final Table<Note, String> NOTES = Table.of("notes", Note.class, String.class);
+                static final Table<String, Integer> ODD = Table.of("odd", String.class, Integer.class);
+                @Exposed public static void fill(Update cx) {
+                    for (int product = 0; product < 1000; product++) {
+                        if (cx.shardOf(Prices.class, product) == cx.shard()) {
+                            cx.put(CENTS, product, 0);
+                            cx.put(NOTES, new Note(product, 0), "%s".repeat(100));
+                        }
+                    }
+                }
+                @Exposed public static int raise(Update cx, @ShardKey int product) {
+                    int cents = cx.get(CENTS, product).orElseThrow() + 1;
+                    cx.put(CENTS, product, cents);
+                    cx.delete(NOTES, new Note(product, cents - 1));
+                    cx.put(NOTES, new Note(product, cents), "");
+                    return cents;
+                }
+                @Exposed public static void stray(Update cx) { cx.put(CENTS, 5000 + cx.shard(), 0); cx.put(CENTS, 5001 - cx.shard(), 0); }
+                @Exposed public static void odd(Update cx) { cx.put(ODD, "total", 1); }
+                public static int cents(Read cx, @ShardKey int product) { return cx.get(CENTS, product).orElseThrow(); }
+                public static List<Integer> totals(Read cx, Void none) {
+                    var rows = cx.scan(CENTS, null, null, 10_000);
+                    return List.of(rows.size(), cx.scan(NOTES, null, null, 10_000).size(), rows.stream().mapToInt(Row::value).sum());
+                }
+            }
+            @Service(name = "stock", shards = 2) class Stock {
+                static final Table<Integer, Long> LAST = Table.of("last", Integer.class, Long.class);
+                static final Table<String, Tag> TAGS = Table.of("tags", String.class, Tag.class);
+                public static boolean take(Update cx, Take take) {
+                    boolean inOrder = cx.get(LAST, take.product()).orElse(0L) + 1 == take.number();
+                    cx.put(LAST, take.product(), take.number());
+                    cx.put(TAGS, "tag " + take.product(), new Tag("t", take.product()));
+                    return inOrder && cx.shardOf(Stock.class, take.product()) == cx.shard();
+                }
+                @Exposed public static void tick(Update cx, Take take) { cx.sendAt(cx.now().plusSeconds(600), Stock::take, take); }
+                @Exposed public static long last(Read cx, @ShardKey int product) {
+                    return cx.get(TAGS, "tag " + product).isPresent() ? cx.get(LAST, product).orElseThrow() : 0;
+                }
+            }
+            @Service(name = "front") class Front {
+                static final Table<Integer, Long> SENT = Table.of("sent", Integer.class, Long.class);
+                static final Table<Boolean, Integer> HEARD = Table.of("heard", Boolean.class, Integer.class);
+                @Exposed public static int cents(Read cx, int product) { return cx.call(Prices::cents, product); }
+                @Exposed public static List<Integer> totals(Read cx) {
+                    var each = cx.askAll(Prices::totals, null).get();
+                    return List.of(each.size(), sum(each, 0), sum(each, 1), sum(each, 2));
+                }
+                static int sum(List<List<Integer>> each, int column) { return each.stream().mapToInt(row -> row.get(column)).sum(); }
+                @Exposed public static long buy(Update cx, int product) {
+                    long number = cx.get(SENT, product).orElse(0L) + 1;
+                    cx.put(SENT, product, number);
+                    cx.send(Stock::take, new Take(product, number), Front::taken, product);
+                    return number;
+                }
+                public static void taken(Update cx, int product, Outcome<Boolean> outcome) {
+                    boolean right = outcome.equals(new Outcome.Done<>(true));
+                    cx.put(HEARD, right, cx.get(HEARD, right).orElse(0) + 1);
+                }
+                @Exposed public static void later(Update cx, int product) {
+                    cx.sendAt(cx.now().plusSeconds(20), Stock::take, new Take(product, 1));
+                }
+                @Exposed public static int heard(Read cx, boolean right) { return cx.get(HEARD, right).orElse(0); }
+            }
+            """;
+    private static final byte[] JAR = TestJars.compile(SOURCE.formatted("x"));
+    private static final Map<String, String> PRICES = Map.of("cents", "key", "notes", "key.product");
+    private static final Map<String, String> STOCK = Map.of("last", "key", "tags", "value.product");
+
+    /** The first shards of both services are in g0, and the second in g1. */
+    private final Stage stage = new Stage(JAR, 2, Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 64 << 10));
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<Stage.Reply> updates = new ArrayList<>();
+    private final List<Integer> products = new ArrayList<>();
+
+    ReshardTest() {
+        stage.update(0, "prices-0.fill", "{}").result();
+        stage.update(0, "prices-1.fill", "{}").result();
+    }
+
+    @Test
+    void aSplitAndAMergeFailNoKeyedCallAndEveryFrameSeesEachRowOnce() {
+        List<Stage.Reply> keyed = new ArrayList<>();
+        List<Stage.Reply> totals = new ArrayList<>();
+        for (int shards : List.of(6, 2)) {
+            reshard("prices", shards, PRICES, () -> {
+                send("prices.raise", 1000);
+                keyed.add(stage.startRead(random.nextInt(6), "front.cents", random.nextInt(1000)));
+                totals.add(stage.startRead(random.nextInt(6), "front.totals", "{}"));
+            });
+            assertPricesAreWhole(shards);
+        }
+
+        assertThat(updates).allSatisfy(reply -> assertThat(reply.tookMicros()).isLessThan(250_000));
+        assertThat(keyed).extracting(Stage.Reply::code).containsOnly("ok");
+        assertThat(totals).allMatch(reply -> reply.outcome().matches("unavailable|\\[[26],1000,1000,\\d+]"));
+        assertThat(totals).filteredOn(reply -> !reply.code().equals("ok")).hasSizeLessThan(totals.size() / 10);
+    }
+
+    @Test
+    void messagesStayInOrderForEachKeyAndTimersFindTheirShard() {
+        IntStream.range(100, 110)
+                .forEach(product -> stage.update(0, "front.later", product).result());
+        IntStream.range(0, 100).forEach(_ -> send("front.buy", 20));
+        for (int shards : List.of(4, 8)) {
+            reshard("stock", shards, STOCK, () -> send("front.buy", 20));
+        }
+        stage.runFor(21_000);
+
+        assertThat(updates).extracting(Stage.Reply::code).containsOnly("ok");
+        assertThat(stage.read(0, "front.heard", true).result().asInt()).isEqualTo(updates.size());
+        assertThat(IntStream.range(0, 20).map(this::last).sum()).isEqualTo(updates.size());
+        assertThat(IntStream.range(100, 110).map(this::last)).containsOnly(1);
+        assertThat(refusalOf("stock", 4, STOCK)).contains("queues cannot be merged");
+    }
+
+    @Test
+    void aKillAtAnyMomentFinishesItOrUndoesIt() {
+        int shards = 2;
+        int finished = 0;
+        for (int round = 0; round < 12; round++) {
+            request("prices", shards == 2 ? 4 : 2, PRICES);
+            String step = List.of("is going from", "takes no updates", "being deleted")
+                    .get(round % 3);
+            for (int waited = 0; stage.warnings().stream().noneMatch(warning -> warning.contains(step)); waited++) {
+                assertThat(waited).as(step).isLessThan(10_000);
+                if (waited % 5 == 0) {
+                    send("prices.raise", 1000);
+                }
+                stage.runFor(2);
+            }
+            stage.runFor(random.nextInt(20));
+            // In the first rounds the group that does not decide is down for longer than the other waits.
+            boolean lasting = round < 3;
+            int struck = lasting ? 1 : random.nextInt(2);
+            (lasting || random.nextBoolean() ? stage.cluster.group(struck) : List.of(stage.cluster.awaitLeader(struck)))
+                    .forEach(Machine::cutPower);
+            stage.runFor(lasting ? 11_000 : random.nextInt(3_000));
+            stage.cluster.machines().forEach(Machine::start);
+            stage.cluster.awaitReady();
+            stage.runFor(2_500);
+            stage.cluster.await("it to end", () -> stage.warnings().isEmpty());
+            int now = stage.cluster
+                    .machine(0)
+                    .replica()
+                    .catalog()
+                    .service("prices")
+                    .size();
+            finished += now == shards ? 0 : 1;
+            shards = now;
+            assertPricesAreWhole(shards);
+        }
+        assertThat(finished).isBetween(4, 11);
+    }
+
+    @Test
+    void aRowThatDoesNotHoldItsShardKeyUndoesIt() {
+        stage.update(0, "prices-1.stray", "{}").result();
+        assertThat(refusalOf("prices", 4, PRICES))
+                .isEqualTo(
+                        "prices keeps its 2 shards, since the key of a row of prices.cents in prices-1 is not a shard key by which it can be placed");
+
+        stage.update(0, "prices-0.odd", "{}").result();
+        stage.update(0, "prices-1.odd", "{}").result();
+        assertThat(Stream.of(0, 1)
+                        .map(group -> stage.administer(0, group, new Command.SurveyKeys("prices"))
+                                .body()
+                                .at("/tables/odd/key")
+                                .asInt()))
+                .containsExactlyInAnyOrder(0, 1);
+        stage.update(0, "stock.tick", "{'product':1,'number':1}").result();
+        assertThat(refusalOf("stock", 4, STOCK)).contains("it has timers");
+        assertThat(request("front", 2, Map.of()).message()).contains("deployed without shards");
+        assertThat(request("prices", 3, PRICES).message()).contains("a divisor or a multiple");
+        assertThat(stage.read(0, "front.totals", "{}").outcome()).isEqualTo("[2,1002,1000,0]");
+    }
+
+    @Test
+    void newShardsCanMoveAndBeUpgraded() {
+        byte[] next = TestJars.compile(SOURCE.formatted("y"));
+        request("prices", 4, PRICES).body();
+        assertThatThrownBy(() -> stage.cluster.deploy(next, 1)).hasMessageContaining("is going from 2 to 4 shards");
+        reshard("prices", 4, PRICES, () -> send("prices.raise", 1000));
+        stage.administer(0, 0, new Command.MoveShard("prices-2", 1)).body();
+        stage.cluster.await(
+                "the move",
+                () -> stage.cluster.machine(3).replica().status().services().get("prices-2") == 1
+                        && stage.warnings().isEmpty());
+        stage.cluster.deploy(next, 1);
+
+        assertPricesAreWhole(4);
+        assertThat(request("prices", 2, PRICES).message()).contains("must first be moved into one group");
+    }
+
+    private void send(String call, int bound) {
+        products.add(random.nextInt(bound));
+        updates.add(stage.startUpdate(random.nextInt(6), call, products.getLast(), "key " + updates.size()));
+    }
+
+    /** Sends each update again with its key, which must run it only if it has not run. */
+    private void assertPricesAreWhole(int shards) {
+        for (int i = 0; i < updates.size(); i++) {
+            Stage.Reply first = stage.await(updates.get(i));
+            JsonNode again = stage.await(stage.startUpdate(i % 6, "prices.raise", products.get(i), "key " + i))
+                    .body();
+            assertThat(first.code().equals("ok") ? first.body() : again).isEqualTo(again);
+        }
+        stage.assertUnharmed();
+        assertThat(stage.read(4, "front.totals", "{}").outcome())
+                .isEqualTo("[" + shards + ",1000,1000," + updates.size() + "]");
+    }
+
+    private void reshard(String service, int shards, Map<String, String> keys, Runnable load) {
+        for (int round = 0;
+                round % 100 != 0
+                        || !request(service, shards, keys)
+                                .body()
+                                .get("stage")
+                                .asText()
+                                .equals("done");
+                round++) {
+            assertThat(round).isLessThan(10_000);
+            load.run();
+            stage.runFor(3);
+        }
+        stage.cluster.await("every group to finish", () -> stage.warnings().isEmpty());
+    }
+
+    private String refusalOf(String service, int shards, Map<String, String> keys) {
+        stage.cluster.await(
+                "the refusal", () -> !request(service, shards, keys).code().equals("ok"));
+        String reason = request(service, shards, keys).message();
+        stage.cluster.await("every group to finish", () -> stage.warnings().isEmpty());
+        return reason;
+    }
+
+    private Stage.Reply request(String service, int shards, Map<String, String> keys) {
+        return stage.administer(0, 0, new Command.ReshardService(service, shards, new TreeMap<>(keys)));
+    }
+
+    private int last(int product) {
+        return stage.read(1, "stock.last", product).result().asInt();
+    }
+}
