@@ -68,7 +68,7 @@ claim lasts to the end of the block that its update gets into.
 
 ## The soak
 
-[The promises](../docs/promises.md#measured) have the hour of Quillmarket. Before it came 19 minutes of `drill --random`, with
+[The tables below](#the-first-releases-checks) have the hour of Quillmarket. Before it came 19 minutes of `drill --random`, with
 302,179 calls. Random faults restart every node so often (the longest life was 124 s) that a slow leak could not show. So a
 second cluster, from `dev --heap-mb 256` with the default limits, took the same load beside it with no fault.
 
@@ -157,7 +157,7 @@ It now takes one page at a time, and leaves a heap under 128 MiB alone, which sp
 It was kept because 300 ms through faults is the line, and 30 ms the goal. A run of both files on 84 machines should decide.
 
 At 8,000 pages a second on one machine, where heaps are only 343 MB, the kills cost 99 requests at `6bc580d`, which failed with 98.86%
-good in that second. With the heap alone collapsed they cost 97, and 99.09% passed. [The promises](../docs/promises.md#measured) have the run with
+good in that second. With the heap alone collapsed they cost 97, and 99.09% passed. [The tables below](#the-first-releases-checks) have the run with
 all memory collapsed. The gain should be largest with the 4.8 GB heaps of the 84 machines, where **it has not been run**.
 
 ## Still open
@@ -165,3 +165,54 @@ all memory collapsed. The gain should be largest with the 4.8 GB heaps of the 84
 - At a load average of 55 and more, most drills broke the two rules about time. Wherever the record was examined, the
   calls had gone to a JVM in its first seconds. The rules were left as they are.
 - The hour of `soak.toml` covers only one or two checkpoints of each node, at the default `checkpoint_bytes`.
+
+## The first release's checks
+
+Each run was made once, on one machine with 32 AMD EPYC cores unless it says otherwise. None had a wrong answer or a loss.
+
+| Check | Commit | Size | Result |
+|---|---|---|---|
+| `simulate --seeds 100000 --from 10300001` | `4674a5e` | 100,000 seeds | None failed. The assumption about clocks excused 17,087 cases |
+| `drill`: all 23 scenarios | `4674a5e` | 58,427 calls | Every promise held |
+| `drill --cluster`, on nine separate machines | `ab687d2` | 47,121 calls | Every promise held, through power cuts (one machine, a minority, all at once), a two-way and a one-way partition, and wall clocks an hour ahead and behind |
+| A separate recorder and model, on 3 groups of 3 | `4674a5e` | 640,844 calls | Every promise held, through kills, freezes, restarts, deployments and rollbacks, with service code that catches refusals |
+| Another, on the same layout | `28482a1` | 333,596 calls | Every promise held, with results being reused and outdated. 18 idempotency keys still gave their first answers after 592 s |
+| `bench faults.toml` | `4674a5e` | 314,358 pages | Passed. In the worst second 99.16% of pages were good, where 99% must be, and the p99 was never over 116 ms |
+| The same at 8,000 pages a second | `28482a1` | 1,258,818 pages | Passed, with 99.35% in the second of the twelve kills |
+| `drill --random --seconds 300` | `381686e` | 78 scenarios, 110,481 calls | Every promise held |
+| `bench recovery.toml` | `381686e` | 862,582 pages | Passed |
+| `bench soak.toml`, on 24 cores | `95693e1` | An hour, 238 faults, 7,559,055 pages | Passed. 465 requests got no response |
+
+The drills play `probe` at 200 calls a second on 4 groups of 3, or 3 on the nine machines. The benchmarks play Quillmarket on 12 groups of 7
+at scale 0.1, and 2,000 pages a second unless they say otherwise. [At 60,000](../docs/performance.md), `faults.toml` has passed once and failed once.
+
+Other seeds may fail too: earlier sets found [other brief lapses of P8](simulation.md#the-last-seeds), since mended. None of these
+runs asks for a proof: only the test suite does.
+
+### Its recovery
+
+From `recovery.toml` above, unless another run is named. Times are the least, the median and the most.
+
+| What | Measured | Target |
+|---|---|---|
+| A leader is killed: updates resume | 56, 98, 107 ms, of 5. In the soak, 56, 110, 378 ms, of 23 | 500 ms; the goal is 250 |
+| A leader freezes | 335 and 351 ms. In the soak, 314, 329, 406 ms, of 22 | |
+| A leader's group hears it 3 s late | In the soak, 808, 874, 988 ms, of 15 | |
+| A follower is killed or freezes | No page failed at another node. On seven hosts of 6 cores, at `f90cece`, their worst second's p99 was 21 ms | None fails; 300 ms |
+| A planned stop of a leader | Updates resumed in 44, 68, 167 ms. No request failed on those seven hosts, or at the stopped nodes in the soak's 14 stops | None fails |
+| An empty replica rejoins 969 MB of state | Ready after 6.5 s, and no page failed elsewhere ([one group of 3](state-transfer.md)) | 30 s |
+| `replace` | The new node was ready after 3 s | No downtime |
+| Elections in calm groups | None in the soak's hour, or at the peak. One in `faults.toml` at 60,000, and five in `lag.toml`, each after all nodes had restarted. One in `faults.toml` at `4674a5e` | None |
+
+The soak's 18 nodes that were never struck, as the mean of their peaks in each quarter of the hour:
+
+| | First | Second | Third | Last |
+|---|--:|--:|--:|--:|
+| Descriptors | 131 | 128 | 131 | 130 |
+| Resident, MiB | 648 | 502 | 461 | 448 |
+| Live heap, MiB | 161 | 167 | 170 | 173 |
+| Disk, MiB | 11 | 29 | 41 | 47 |
+
+**The disk was not flat within the hour.** The log grows by about 0.7 MiB a minute until a checkpoint lets it go, and at this rate
+that happens about once an hour. Some of these nodes' disks were seen to shrink, and none passed 80 MiB. The heap holds that log,
+and the orders, which are kept for good.

@@ -67,7 +67,7 @@ What we took, and where we differ:
 - **The hold replaces commit wait.** An update's reply waits until every group has sealed its stamp, so whatever is sent
   afterwards is stamped later. That asks the other groups instead of a clock. It also means that a fresh token is already
   servable everywhere, whereas Zanzibar's recent zookies often need a trip to another region. The price is that every
-  update waits for the slowest group. A silent group is left out after 500 ms, and only then does order rest on a clock margin.
+  update waits for the slowest group. A silent group is left out after 500 ms, and [words](order.md) then keep reads from the frames at which order is unknown.
 - **The frame is picked without knowing the keys.** Groups tell each other what they have sealed, and a read takes the
   newest stamp that all have. That is the negotiation of [6], done ahead of time for everyone. The price is that one slow
   group makes every page staler, up to the 2 s limit.

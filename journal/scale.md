@@ -1,5 +1,7 @@
 # From 12 groups to 140
 
+This is the story of the grid, which [hubs and readers](hubs.md) have since replaced.
+
 ## The problem
 
 On small virtual machines a batch costs about 25 µs in the node and as much again in the network, so a node can afford
@@ -79,7 +81,7 @@ that serves reads. `--logs-after` moves that to after the load, at the price of 
 
 ## The run on 840 machines
 
-[The manual](../docs/scale.md#measured-at-120-groups) has the figures of the one run, at 789de2d. It played
+[The last section](#the-grids-figures) has the figures of the one run, at 789de2d. It played
 `tenfold.toml`'s traffic in six phases, so that a miss at the top would still leave figures for lower rates. A script on
 each host killed or slowed its own node by the clock, and read its counters and its threads' CPU. The step on 336
 machines was not run, and nothing was tuned afterwards.
@@ -128,3 +130,55 @@ The passing on of reads did feed itself, on a mesh too: see [overload.md](overlo
 It failed at first. With `--spread 10` it made every step ten times as large, but each `catalog` shard looks
 through all the products of a term, so a call ran over its limit of steps. The run was filled with those steps at their
 plain size, as `bench` now does.
+
+## The grid's figures
+
+**The target of 600,000 pages a second was missed.** The cluster held a base rate of 450,000 with a p99 of 200 ms. At
+600,000 it refused 3.5% of the pages, and a page cost 1.56 times its CPU at 12 groups, where 1.4 is allowed. No answer
+was wrong among 71,659,086 pages, no update was lost, and all replicas converged.
+
+![Pages for each core, latencies and batches against the number of groups](scale.svg)
+
+This is one run, at 789de2d, of the peak's mix at scale 1 with `--spread 10` and TLS. It had 840 virtual machines of 2
+cores and 8 GiB, and 30 generators of 8 cores. The machines' speeds differ by up to a factor of 2, and their network is
+tunnelled through their own cores. Two limits differed from the defaults, (`log_heap_percent` and `idempotency_ms`), and `auth`'s
+group took no requests from clients. The step between, on 336 machines, was not run.
+
+The phases followed one another after 60 s of warm-up. Updates are a tenth of the base rate, and the pages that follow
+them add 5%. Times are in ms, and a page that is not answered counts as infinitely slow.
+
+| Base rate | s | Pages/s | Not answered | p50 | p99 | Worst second's p99 | Update p99 | CPU a page, and to 12 groups | Batches/s a node |
+|---|---:|---:|---:|---:|---:|---:|---:|---|---:|
+| *60,000 on 12 groups* | 30 | 63,015 | 0 | 31 | 88 | 106 | 120 | 559 µs | 5,980 |
+| 300,000 | 20 | 315,039 | 0 | 63 | 144 | 184 | 175 | 938 µs, 1.68 | 3,660 |
+| 450,000 | 25 | 472,496 | 0.004% | 78 | 200 | 248 | 252 | 788 µs, 1.41 | 3,830 |
+| 600,000 | 40 | 607,940 | 3.5% | 155 | ∞ | ∞ | 1,376 | 873 µs, 1.56 | 3,600 |
+| 600,000, struck | 30 | 606,138 | 3.4% | 159 | ∞ | ∞ | ∞ | 794 µs, 1.42 | 3,680 |
+| 300,000, struck | 15 | 315,872 | 0.24% | 83 | 885 | 909 | 3,834 | 991 µs, 1.77 | 3,960 |
+| 300,000, recovering | 20 | 315,303 | 0.0003% | 77 | 221 | 260 | 279 | 1,090 µs, 1.95 | 4,020 |
+
+The strike came 5 s into its phase and lasted 40 s. It killed 84 nodes, `auth`'s leader among them, and delayed by
+100 ms all that 84 others received from any peer. The killed nodes then restarted on their disks. Batches are the mean
+of the nodes that stayed up.
+
+The row for 12 groups is from an earlier commit. It has the same load for each node as 600,000 on 120, and a page costs
+more at a lighter load, so only that ratio compares like with like. Pools have since brought 12 groups
+down to 398 µs, and a grid has none. Against that figure the ratio is 2.2.
+
+Five generators sent between 1.01% and 1.17% of their requests over 10 ms late. The limit is 1%, so by the benchmark's
+own rule the run is void. That lateness is included in the times above.
+
+### The misses
+
+- **Refusals at 600,000** were `overloaded`, and came from 819 nodes, so no one hot spot caused them. The median replica
+  thread had 56% of a core, but in mid-phase it was at work or waiting for a core 75% of the time, and a tenth were over
+  90%. From 85% a node passed reads on, and kept only 160 ms of them. In the first 25 s a sixth of reads were passed on,
+  against 0.7% at 450,000, and a node's traffic rose from 3.9 to 6.7 MB/s.
+- **CPU.** An ordinary node's replica thread spent 39% on running reads, 29% on receiving, 9% on sending, 8% on applying
+  blocks and 8% on growing its heap. The collector took another quarter as much. A page sent 8.5 kB between nodes over
+  the whole run, against 3.0 kB at 12 groups, because rows cross relays.
+- **`auth`'s leader** was 98% busy at 15,000 logins a second, and their p99 was 1.6 s. Cutting and applying blocks took
+  61% of its thread, which includes 23% for hashing. It lost its leadership around the time of the profile.
+- **Under the strike** the median page was back to its former time after 6 s, but the tail was not. Fetches were retried
+  about a million times a second. 27% of logins failed at the full rate, and at half of it their p50 was still 1.9 s. No
+  profile was taken then. The simulator shows the same retries, all [from the slowed nodes](#the-retries-under-the-strike).

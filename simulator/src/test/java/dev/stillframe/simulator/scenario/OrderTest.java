@@ -97,7 +97,10 @@ class OrderTest {
     @Test
     void anUpdateOfBThatReadsASeesTheFirst() {
         firstWhileBIsSuspended();
-        cluster.timeline().after(SECOND / 10, cluster.network()::heal);
+        // The rows of A can be had from its followers, and no word from its leader.
+cluster.network().remove(cut);
+cluster.network().add(LinkFault.cut(Set.of(cluster.awaitLeader(0).node()), B));
+cluster.timeline().after(SECOND / 10, cluster.network()::heal);
 
         Reply.Answered second = answer(3, IN_B, new Argument.Recording("a", Step.of(IN_A, ONE), false), null);
 
