@@ -145,16 +145,18 @@ final class Clients {
     /** Calls a machine the moment that it wakes, before it can have heard what it missed. */
     void greet(Machine machine) {
         String own = dice.pick(cellsOf(machine.group()));
-        String other = dice.pick(cells);
-        followUp(other, own);
-        if (!stopped && !other.equals(own)) {
-            update(
-                    machine,
-                    own,
-                    new Argument.Recording("hot", new Step(other, List.of("a"), null, List.of()), false),
-                    null,
-                    1);
-            read(machine, other, arguments.read(other, cells), null);
+        for (String other : dice.some(cells, 3)) {
+            if (!stopped && !other.equals(own)) {
+                update(
+                        machine,
+                        own,
+                        new Argument.Recording("hot", new Step(other, List.of("a"), null, List.of()), false),
+                        null,
+                        1);
+                cluster.timeline()
+                        .after(dice.duration(1, 20), () -> read(machine, other, arguments.read(other, cells), null));
+                followUp(other, own);
+            }
         }
     }
 
@@ -176,10 +178,13 @@ final class Clients {
                                 nearTo(second),
                                 door -> new Call(door, second, both, null, null, "frame", deadlineMicros()),
                                 _ -> {});
-                        recorder.send(
-                                nearTo(second),
-                                door -> new Call(door, first, alone, null, position.token(), "frame", deadlineMicros()),
-                                _ -> {});
+                        for (Machine machine : List.of(nearTo(second), nearTo(first), nearTo(first))) {
+                            recorder.send(
+                                    machine,
+                                    door -> new Call(
+                                            door, first, alone, null, position.token(), "frame", deadlineMicros()),
+                                    _ -> {});
+                        }
                     }
                 });
     }

@@ -281,6 +281,13 @@ final class Nemesis implements Observer {
         if (dice.chance(0.8)) {
             cluster.network().add(cut);
         }
+        // A node that misses the last updates before the others wake is still within the staleness limit.
+        Machine trailing = dice.pick(cluster.machines());
+        after(Math.max(0, lengthMicros - dice.duration(50, 500)), () -> {
+            if (!stopped) {
+                impose(LinkFault.cut(nodes(List.of(trailing)), nodes(cluster.machines())));
+            }
+        });
         after(lengthMicros, () -> {
             cluster.network().remove(cut);
             machines.forEach(Machine::resume);

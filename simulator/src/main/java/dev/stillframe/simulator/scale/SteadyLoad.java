@@ -37,7 +37,9 @@ public final class SteadyLoad {
     private static final double FOLLOWED_SHARE = 0.1;
     private static final long WARM_UP_MICROS = 2_000_000;
     private static final long SECOND_MICROS = 1_000_000;
-    private static final long HEAP_BYTES = 32 << 20;
+    /** A simulated store is a fraction of this, and a reader's then holds every table. */
+    private static final long HEAP_BYTES = 512 << 20;
+
     private static final long SLOWED_MICROS = 100_000;
 
     /** With the network's own latency, this makes the round trip of small virtual machines: about 1 ms. */

@@ -84,6 +84,23 @@ class OrderTest {
     }
 
     @Test
+    void aReplicaOfAThatIsWithinTheStalenessLimitMayNotServeTheSecondsToken() {
+        cluster.network().add(cut);
+        cluster.group(1).forEach(machine -> machine.suspend(true, () -> {}));
+        cluster.timeline().runFor(3 * SECOND);
+        int leader = cluster.awaitLeader(0).node();
+        int trailing = (leader + 1) % 3;
+        cluster.isolate(node -> node == trailing);
+        put(leader, IN_A, "first");
+        cluster.group(1).forEach(Machine::resume);
+
+        Reply.Answered second = put(3, IN_B, "second");
+
+        assertThat(valueIn(answer(trailing, IN_A, ONE, null), "")).isNull();
+        assertThat(answer(trailing, IN_A, ONE, second.token())).isNull();
+    }
+
+    @Test
     void aTokenFromAReadOfBAloneShowsTheFirstInAAlone() {
         firstWhileBIsSuspended();
         put(3, IN_B, "second");
@@ -98,9 +115,9 @@ class OrderTest {
     void anUpdateOfBThatReadsASeesTheFirst() {
         firstWhileBIsSuspended();
         // The rows of A can be had from its followers, and no word from its leader.
-cluster.network().remove(cut);
-cluster.network().add(LinkFault.cut(Set.of(cluster.awaitLeader(0).node()), B));
-cluster.timeline().after(SECOND / 10, cluster.network()::heal);
+        cluster.network().remove(cut);
+        cluster.network().add(LinkFault.cut(Set.of(cluster.awaitLeader(0).node()), B));
+        cluster.timeline().after(SECOND / 10, cluster.network()::heal);
 
         Reply.Answered second = answer(3, IN_B, new Argument.Recording("a", Step.of(IN_A, ONE), false), null);
 
