@@ -27,6 +27,43 @@ final class Call implements Pending<Object>, Awaited {
         ABANDONED
     }
 
+    /** What few calls need. It is apart because a page makes a hundred calls, and their size is much of their cost. */
+    static final class Notes {
+        @Nullable
+        Failure failure;
+
+        /** How the caller's release reads the result, if that is not this call's release. */
+        @Nullable
+        Codec callersCodec;
+
+        /** How it ended where it went, if it has moved and that has come back. */
+        @Nullable
+        Conclusion concluded;
+
+        /** Set in a chain that is traced. */
+        Trace.@Nullable Span span;
+
+        /** Set while the {@link Prefetcher} learns from it or from a call above it, and whether it is from this one. */
+        @Nullable
+        Lesson lesson;
+
+        boolean teaches;
+
+        /** The most memory that any of its halted runs has kept. */
+        long runBytes;
+
+        /** The callees that halted its last run. Null if a row did, which is always there by the next pass. */
+        private @Nullable Awaited awaited;
+
+        /** How many runs in a row have halted for want of something in one group, and that group. */
+        private int waits;
+
+        private int waitedGroup;
+    }
+
+    /** Never written. */
+    private static final Notes NO_NOTES = new Notes();
+
     final Chain chain;
     final @Nullable Call parent;
     final Invocation invocation;
@@ -39,60 +76,41 @@ final class Call implements Pending<Object>, Awaited {
     @Nullable
     Call nextSibling;
 
-    /** How the caller's release reads the result, if that is not this call's release. */
-    @Nullable
-    Codec callersCodec;
-
     /** The run that is under way, on whose behalf a callee's result is taken. */
     @Nullable
     ReadRun run;
 
-    /** How it ended where it went, if it has moved and that has come back. */
-    @Nullable
-    Conclusion concluded;
-
     /** Whether the {@link Prefetcher} has sought its rows already. */
     boolean foreseen;
-
-    /** Set while the prefetcher learns from it or from a call above it, and whether it is from this one. */
-    @Nullable
-    Lesson lesson;
-
-    boolean teaches;
-
-    /** Set in a chain that is traced. */
-    Trace.@Nullable Span span;
 
     @Nullable
     Object value;
 
-    @Nullable
-    Failure failure;
-
-    // What it has drawn from the budget and from memory, so that this can be given back if it is abandoned.
-    long subReads;
+    // What the run that finished it drew from the budget, so that this can be given back if it is abandoned.
     long steps;
     long bytes;
-    long heldBytes;
-
-    /** The most that any one of its runs has kept, which is a part of {@link #heldBytes}. */
-    long runBytes;
 
     private State state = State.OPEN;
 
-    /** The callees that halted its last run. Null if a row did, which is always there by the next pass. */
-    private @Nullable Awaited awaited;
-
-    /** How many runs in a row have halted for want of something in one group, and that group. */
-    private int waits;
-
-    private int waitedGroup;
+    private @Nullable Notes notes;
 
     Call(Chain chain, @Nullable Call parent, Invocation invocation) {
         this.chain = chain;
         this.parent = parent;
         this.invocation = invocation;
         this.depth = 1 + (parent == null ? chain.terms.trail().hops().size() : parent.depth);
+    }
+
+    /** For reading only. */
+    Notes notes() {
+        return notes == null ? NO_NOTES : notes;
+    }
+
+    Notes editNotes() {
+        if (notes == null) {
+            notes = new Notes();
+        }
+        return notes;
     }
 
     int group() {
@@ -122,7 +140,7 @@ final class Call implements Pending<Object>, Awaited {
         invocation.shard().countCall();
         Extras extras = chain.extras;
         if (extras.tracing()) {
-            span = new Trace.Span(chain.chains.clock.getAsLong());
+            editNotes().span = new Trace.Span(chain.chains.clock.getAsLong());
         }
         if (extras.gate() != null && !hasMovedHere()) {
             chain.await();
@@ -134,6 +152,8 @@ final class Call implements Pending<Object>, Awaited {
 
     /** Its part of a later pass. Callees go first, so that a caller finds their answers complete. */
     void resume() {
+        Conclusion concluded = notes().concluded;
+        Awaited awaited = notes().awaited;
         boolean calleesSettled = true;
         for (Call callee = firstCallee; callee != null; callee = callee.nextSibling) {
             if (callee.state != State.SETTLED) {
@@ -152,10 +172,11 @@ final class Call implements Pending<Object>, Awaited {
 
     /** Notes why a run has halted, and returns how many in a row have now waited for that group. */
     int waitFor(@Nullable Awaited callees, int group) {
-        awaited = callees;
-        waits = group == waitedGroup ? waits + 1 : 1;
-        waitedGroup = group;
-        return waits;
+        Notes own = editNotes();
+        own.awaited = callees;
+        own.waits = group == own.waitedGroup ? own.waits + 1 : 1;
+        own.waitedGroup = group;
+        return own.waits;
     }
 
     /** Whether it is the first call of a chain that runs here because it waited too often elsewhere. */
@@ -171,13 +192,15 @@ final class Call implements Pending<Object>, Awaited {
 
     void finish(@Nullable Object result, @Nullable Failure thrown) {
         value = result;
-        failure = thrown;
-        state = firstCallee == null ? State.SETTLED : State.FINISHED;
-        if (span != null) {
-            span.endedAt = chain.chains.clock.getAsLong();
+        if (thrown != null) {
+            editNotes().failure = thrown;
         }
-        if (teaches && lesson != null && thrown == null) {
-            lesson.end();
+        state = firstCallee == null ? State.SETTLED : State.FINISHED;
+        if (notes != null && notes.span != null) {
+            notes.span.endedAt = chain.chains.clock.getAsLong();
+        }
+        if (notes != null && notes.teaches && notes.lesson != null && thrown == null) {
+            notes.lesson.end();
         }
         chain.finished();
     }
@@ -186,6 +209,7 @@ final class Call implements Pending<Object>, Awaited {
     @Nullable
     Object valueForCaller() {
         Codec codec = invocation.method().result();
+        Codec callersCodec = notes().callersCodec;
         if (callersCodec != null) {
             return callersCodec.fromBytes(invocation
                     .shard()

@@ -71,6 +71,10 @@ public final class Chain {
 
     private int unfinishedCalls;
     private long effort;
+
+    /** The part of its memory that its calls hold. The rest is rows that were fetched. */
+    private long callBytes;
+
     private boolean tooLong;
     private boolean ended;
 
@@ -146,7 +150,7 @@ public final class Chain {
 
     /** The refusal, or what the first call threw, or null if there is a result. */
     public @Nullable Failure failure() {
-        return refusal != null ? refusal : first().failure;
+        return refusal != null ? refusal : first().notes().failure;
     }
 
     public Heights heights() {
@@ -194,8 +198,9 @@ public final class Chain {
         }
         Call first = first();
         try {
-            Result result = first.failure != null
-                    ? first.failure
+            Failure thrown = first.notes().failure;
+            Result result = thrown != null
+                    ? thrown
                     : new Result.Value(first.convertResult(codec -> codec.toBytes(first.value)));
             return new Conclusion(result, heights(), spent, readings());
         } catch (Refusal e) {
@@ -222,6 +227,8 @@ public final class Chain {
         if (root != null) {
             root.abandon();
         }
+        memory.subtract(callBytes);
+        callBytes = 0;
         spend(-spent.subReads(), -spent.steps(), -spent.bytes());
         root = null;
         refusal = null;
@@ -284,7 +291,7 @@ public final class Chain {
     private Call translate(@Nullable Call caller, Invocation asked) throws Refusal {
         Question question = Question.of(asked, chains.limits);
         Call call = new Call(this, caller, place(asked, catalog -> question.bind(catalog, chains.limits)));
-        call.callersCodec = asked.method().result();
+        call.editNotes().callersCodec = asked.method().result();
         return call;
     }
 
@@ -333,7 +340,7 @@ public final class Chain {
 
     /** Draws on the budget, and returns false if the chain was refused. */
     boolean charge(Call call, long subReads, long steps, long bytes) {
-        call.subReads += subReads;
+
         call.steps += steps;
         call.bytes += bytes;
         spend(subReads, steps, bytes);
@@ -346,7 +353,7 @@ public final class Chain {
 
     /** Counts memory that a call keeps, and returns false if the chain was refused. */
     boolean hold(Call call, long bytes) {
-        call.heldBytes += bytes;
+        callBytes += bytes;
         if (!memory.add(bytes)) {
             refuse(memory.full(Paths.describe(call)));
         }
@@ -381,10 +388,10 @@ public final class Chain {
         unfinishedCalls--;
     }
 
-    /** Gives back what one call has drawn, as if it had never been made. */
+    /** Gives back what one call has drawn from the budget, as if it had never been made. */
     void forget(Call call) {
-        spend(-call.subReads, -call.steps, -call.bytes);
-        memory.subtract(call.heldBytes);
+        Conclusion away = call.isFinished() ? call.notes().concluded : null;
+        spend(away == null ? -1 : -away.spent().subReads(), -call.steps, -call.bytes);
         unfinishedCalls -= call.isFinished() ? 0 : 1;
     }
 

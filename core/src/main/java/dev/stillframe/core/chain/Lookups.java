@@ -127,8 +127,9 @@ final class Lookups implements Guesser.Rows {
     /** Counts the rows of a run that has finished. */
     void count(Call call, int rows) {
         rowsRead += rows;
-        if (call.span != null) {
-            call.span.rows = rows;
+        Trace.Span span = call.notes().span;
+        if (span != null) {
+            span.rows = rows;
         }
     }
 
@@ -193,8 +194,9 @@ final class Lookups implements Guesser.Rows {
     }
 
     private static void noteOrigin(Call call, Lookup lookup) {
-        if (call.span != null) {
-            call.span.servedBy = lookup.servedBy();
+        Trace.Span span = call.notes().span;
+        if (span != null) {
+            span.servedBy = lookup.servedBy();
         }
     }
 }

@@ -34,7 +34,7 @@ final class Moves {
         chain.groups.callLeft();
         chain.chains.source.move(group, question, terms, chain.extras, conclusion -> {
             if (call.isAway() && !chain.hasEnded()) {
-                call.concluded = conclusion;
+                call.editNotes().concluded = conclusion;
                 chain.holdFetched(conclusion.result().size());
             }
             chain.arrived();

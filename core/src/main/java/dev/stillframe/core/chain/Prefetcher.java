@@ -4,6 +4,7 @@ import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.catalog.Invocation;
 import dev.stillframe.core.prefetch.Guesser;
 import dev.stillframe.core.prefetch.Habit;
+import dev.stillframe.core.prefetch.Lesson;
 import dev.stillframe.core.prefetch.Plan;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -35,9 +36,12 @@ final class Prefetcher {
     /** Begins a call that was asked for by itself. A plan for its caller, or a lesson of it, covers it too. */
     void begin(Call call) {
         Call caller = call.parent;
-        if (caller != null && (caller.foreseen || caller.lesson != null)) {
+        Lesson lesson = caller == null ? null : caller.notes().lesson;
+        if (lesson != null) {
+            call.editNotes().lesson = lesson;
+        }
+        if (caller != null && (caller.foreseen || lesson != null)) {
             call.foreseen = caller.foreseen;
-            call.lesson = caller.lesson;
             call.begin();
         } else {
             beginAll(call);
@@ -72,8 +76,11 @@ final class Prefetcher {
         Arrays.fill(stride, 0, count, null);
         for (Call call = first; call != null && call != end; call = call.nextSibling) {
             call.foreseen = foreseen;
-            call.lesson = habit.watch(call.invocation);
-            call.teaches = call.lesson != null;
+            Lesson lesson = habit.watch(call.invocation);
+            if (lesson != null) {
+                call.editNotes().lesson = lesson;
+                call.editNotes().teaches = true;
+            }
             call.begin();
             if (!call.isFinished() && plan.rows() > 1 && first.chain.isRunning()) {
                 guesser.sendAhead(plan, call.invocation, lookups);

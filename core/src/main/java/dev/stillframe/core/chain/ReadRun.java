@@ -16,6 +16,7 @@ import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.codec.BadValueException;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.ledger.Range;
+import dev.stillframe.core.prefetch.Lesson;
 import dev.stillframe.core.run.Budget;
 import dev.stillframe.core.run.Run;
 import dev.stillframe.core.run.Tables;
@@ -94,11 +95,11 @@ final class ReadRun extends Run implements Read {
             chain.refuse(Budget.over(exceeded, chain.chains.limits, path()));
         } else if (thrown != null || result != ServiceMethod.HALTED) {
             chain.log(takeLog());
-            if (chain.charge(call, 0, used, allocated + rowBytes) && hold(allocated)) {
+            if (chain.charge(call, 0, used, allocated + rowBytes) && hold(allocated, true)) {
                 chain.lookups.count(call, rows);
                 call.finish(thrown == null ? result : null, thrown);
             }
-        } else if (hold(allocated) && moveTo != Topology.NO_GROUP) {
+        } else if (hold(allocated, false) && moveTo != Topology.NO_GROUP) {
             Moves.move(call, moveTo);
         }
         // A chain whose work is done gains nothing by starting again on another thread.
@@ -126,8 +127,9 @@ final class ReadRun extends Run implements Read {
         if (row == null) {
             return haltFor(null, shard.group());
         }
-        if (call.lesson != null) {
-            call.lesson.read(shard, type, chain.chains.key, row);
+        Lesson lesson = call.notes().lesson;
+        if (lesson != null) {
+            lesson.read(shard, type, chain.chains.key, row);
         }
         int length = row.remaining();
         if (!count(Range.ROW_OVERHEAD_BYTES + length, HeapBytes.of(length))) {
@@ -142,8 +144,9 @@ final class ReadRun extends Run implements Read {
     protected List<? extends Row<?, ?>> scan(TableType table, Range range) {
         long maxBytes = chain.terms.budget().bytes();
         Range affordable = range.affordable(chain.chains.limits.get(Limit.ALLOCATION_BYTES));
-        if (call.lesson != null) {
-            call.lesson.scanned(shard, table, range);
+        Lesson lesson = call.notes().lesson;
+        if (lesson != null) {
+            lesson.scanned(shard, table, range);
         }
         List<Entry> found = chain.lookups.range(call, affordable, maxBytes);
         if (found == Lookups.TOO_MANY) {
@@ -226,8 +229,9 @@ final class ReadRun extends Run implements Read {
         if (!callee.isFinished()) {
             return haltFor(callee, callee.group());
         }
-        if (callee.failure != null) {
-            throw raise(callee.failure);
+        Failure failure = callee.notes().failure;
+        if (failure != null) {
+            throw raise(failure);
         }
         return cast(callee.valueForCaller());
     }
@@ -256,16 +260,18 @@ final class ReadRun extends Run implements Read {
             chain.ran(rowBytes / ROW_BYTES_PER_STEP);
             return false;
         }
-        return rowBytes < LARGE_ROWS_BYTES || hold(0);
+        return rowBytes < LARGE_ROWS_BYTES || hold(0, false);
     }
 
     /**
      * Counts the most that any run has kept: its rows, and all that it made, since that may be in its callees' arguments
      * or its result. Returns false if the chain was refused.
      */
-    private boolean hold(long allocatedBytes) {
-        long more = Math.max(0, rowHeapBytes + allocatedBytes - call.runBytes);
-        call.runBytes += more;
+    private boolean hold(long allocatedBytes, boolean lastRun) {
+        long more = Math.max(0, rowHeapBytes + allocatedBytes - call.notes().runBytes);
+        if (!lastRun) {
+            call.editNotes().runBytes += more;
+        }
         return chain.hold(call, more);
     }
 

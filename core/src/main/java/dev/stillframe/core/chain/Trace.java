@@ -1,6 +1,7 @@
 package dev.stillframe.core.chain;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Heights;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
@@ -29,9 +30,9 @@ record Trace(Settings settings, Heights heights, Call root, JsonGenerator out) {
     }
 
     private void write(Call call, @Nullable String traceparent) throws IOException {
-        Span span = Objects.requireNonNull(call.span);
-        long origin = Objects.requireNonNull(root.span).startedAt;
-        boolean moved = call.concluded != null;
+        Span span = Objects.requireNonNull(call.notes().span);
+        long origin = Objects.requireNonNull(root.notes().span).startedAt;
+        boolean moved = call.notes().concluded != null;
         boolean fetched = span.servedBy != Topology.NO_NODE;
         out.writeStartObject();
         if (traceparent != null) {
@@ -49,8 +50,9 @@ record Trace(Settings settings, Heights heights, Call root, JsonGenerator out) {
         out.writeBooleanField("moved", moved);
         out.writeNumberField("start_us", span.startedAt - origin);
         out.writeNumberField("end_us", span.endedAt - origin);
-        if (call.failure != null) {
-            out.writeStringField("error", call.failure.code().label());
+        Failure failure = call.notes().failure;
+        if (failure != null) {
+            out.writeStringField("error", failure.code().label());
         }
         out.writeArrayFieldStart("calls");
         for (Call callee = call.firstCallee; callee != null; callee = callee.nextSibling) {

@@ -22,6 +22,9 @@ final class Assignments {
     /** A lane that is merely busy answers within this time of a deadline. */
     private static final long GRACE_MICROS = 10_000;
 
+    /** So many in a row go to one lane, which is then woken once and answers them in one batch. */
+    private static final int TOGETHER = 4;
+
     private static final class Assignment {
         final Work work;
         final Task.Sender sender;
@@ -49,16 +52,16 @@ final class Assignments {
     }
 
     private final Node node;
-    private final Mailbox mailbox;
+
     private final List<Lane> lanes = new ArrayList<>();
     private final Set<Assignment> open = new LinkedHashSet<>();
+    private @Nullable Lane last;
     private boolean hadLanes;
     private int longReads;
     private long nextDueAt = Long.MAX_VALUE;
 
-    Assignments(Node node, Mailbox mailbox) {
+    Assignments(Node node) {
         this.node = node;
-        this.mailbox = mailbox;
     }
 
     void add(Lane lane) {
@@ -77,6 +80,7 @@ final class Assignments {
     /** Gives a lane no more, and what it had to the others, but for the call that keeps its thread. */
     void retire(Lane lane) {
         lanes.remove(lane);
+        last = null;
         for (Assignment assignment : open) {
             if (assignment.lane == lane && !isRunning(assignment)) {
                 assignment.lane = null;
@@ -143,7 +147,7 @@ final class Assignments {
                     assignment.work,
                     assignment.sender,
                     assignment.deadlineAt,
-                    outcome -> mailbox.post(() -> {
+                    outcome -> lane.toReplica(() -> {
                         lane.assigned--;
                         if (assignment.lane == lane) {
                             end(assignment, outcome);
@@ -160,6 +164,13 @@ final class Assignments {
                 best = lane;
             }
         }
+        if (slow || best == null) {
+            return best;
+        }
+        if (last != null && last.assigned > 0 && last.assigned < best.assigned + TOGETHER) {
+            return last;
+        }
+        last = best;
         return best;
     }
 

@@ -10,6 +10,7 @@ import dev.stillframe.core.chain.Extras;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.node.Node;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,6 +57,7 @@ public final class Lane {
     private final Set<Task> waiting = new LinkedHashSet<>();
     private final AtomicReference<@Nullable Task> running = new AtomicReference<>();
     private final AtomicInteger count = new AtomicInteger();
+    private List<Runnable> outgoing = new ArrayList<>();
     private long nextReviewAt = Long.MAX_VALUE;
     private long now;
     private int answers;
@@ -114,6 +116,7 @@ public final class Lane {
             now = hasWork() ? clock() : now;
         }
         long wakeAt = Math.min(source.flush(now), waiting.isEmpty() ? Long.MAX_VALUE : nextReviewAt);
+        flush();
         return hasWork() ? 0 : Math.clamp(wakeAt - now, 1, LONGEST_WAIT_MICROS);
     }
 
@@ -138,7 +141,8 @@ public final class Lane {
         inbox.drain();
         Failure closed = new Failure(Code.UNAVAILABLE, "the thread that had this read has been replaced");
         Stream.of(waiting, woken, arrived).flatMap(Collection::stream).toList().forEach(task -> task.refuse(closed));
-        reads.post(this::retire);
+        toReplica(this::retire);
+        flush();
     }
 
     /** The replica's thread: gives it work. {@code done} is called on the lane's. */
@@ -159,6 +163,11 @@ public final class Lane {
     /** Any thread. */
     boolean isRunning(Task task) {
         return running.getAcquire() == task;
+    }
+
+    /** Has the replica's thread do something once this turn is over, so that a turn wakes it only once. */
+    void toReplica(Runnable letter) {
+        outgoing.add(letter);
     }
 
     boolean isSlow() {
@@ -198,7 +207,7 @@ public final class Lane {
 
     void learn(Request request, Outcome.Replied replied) {
         if (replied.response() instanceof Answer && !slow && ++answers % RecentReads.ONE_IN == 0) {
-            reads.post(() -> reads.rehearsal.answered(request));
+            toReplica(() -> reads.rehearsal.answered(request));
         }
         if (replied.response() instanceof Answer && !node.settings().isReader()) {
             homeReads.learn(request, replied.onlyGroup() == node.group());
@@ -207,7 +216,7 @@ public final class Lane {
 
     /** The consensus round that each call of a replicated read pays in its group. */
     Extras.Gate gate(long deadlineAt) {
-        return (group, passed, refused) -> reads.post(() -> reads.barrier(
+        return (group, passed, refused) -> toReplica(() -> reads.barrier(
                 group, deadlineAt, failure -> post(failure == null ? passed : () -> refused.accept(failure))));
     }
 
@@ -215,6 +224,14 @@ public final class Lane {
         count.setOpaque(count.getPlain() + 1);
         task.ready = true;
         arrived.add(task);
+    }
+
+    private void flush() {
+        if (!outgoing.isEmpty()) {
+            List<Runnable> letters = outgoing;
+            outgoing = new ArrayList<>();
+            reads.post(() -> letters.forEach(Runnable::run));
+        }
     }
 
     private boolean hasWork() {

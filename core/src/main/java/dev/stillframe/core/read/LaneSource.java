@@ -134,14 +134,14 @@ final class LaneSource implements Source {
 
     @Override
     public void load(byte @Nullable [] deployment, long deadlineAt, Runnable loaded) {
-        reads.post(() -> reads.load(deployment, deadlineAt, () -> lane.post(loaded)));
+        lane.toReplica(() -> reads.load(deployment, deadlineAt, () -> lane.post(loaded)));
     }
 
     @Override
     public void move(int group, Question question, Terms terms, Extras extras, Consumer<Conclusion> done) {
         Inquiry inquiry =
                 Inquiry.of(List.of(question), terms.frame(), terms.trail(), terms.budget(), Inquiry.Origin.of(extras));
-        reads.post(() -> reads.toGroup(
+        lane.toReplica(() -> reads.toGroup(
                 group,
                 inquiry,
                 terms.deadlineAt(),
@@ -159,7 +159,7 @@ final class LaneSource implements Source {
         if (!gathering.isEmpty()) {
             List<Errand> errands = gathering;
             gathering = new ArrayList<>();
-            reads.post(() -> errands.forEach(reads.fetches::start));
+            lane.toReplica(() -> errands.forEach(reads.fetches::start));
         }
         if (now >= forgetAt) {
             if (lastCatalog != null && lastCatalog != reads.catalogs.latest()) {

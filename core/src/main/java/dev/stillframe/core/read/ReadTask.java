@@ -105,7 +105,7 @@ final class ReadTask extends Task {
         if (sender == Sender.LOCAL && rounds == null && lane.prefersReader(request)) {
             state = State.AT_READER;
             reviewAt = Long.MAX_VALUE;
-            reads.post(() -> reads.toReader(work, deadlineAt, outcome -> lane.post(() -> backFromReader(outcome))));
+            lane.toReplica(() -> reads.toReader(work, deadlineAt, outcome -> lane.post(() -> backFromReader(outcome))));
         } else {
             begin(isFresh());
         }
@@ -224,7 +224,7 @@ final class ReadTask extends Task {
             Proven proven = new Proven(request, ran.terms(), ran.heights(), ran.readings(), answer);
             state = State.HANDED_ON;
             reviewAt = Long.MAX_VALUE;
-            reads.post(() ->
+            lane.toReplica(() ->
                     reads.proofs.prove(proven, proved -> lane.post(() -> proved(proved, replied.onlyGroup()))));
         } else {
             end(replied);
@@ -243,7 +243,7 @@ final class ReadTask extends Task {
         Choice waiting = choice();
         long untilMicros = fresh ? deadlineAt : Math.min(deadlineAt, lane.now() + FRAME_PATIENCE_MICROS);
         state = State.AWAITING_FRAME;
-        reads.post(() -> reads.frames.await(
+        lane.toReplica(() -> reads.frames.await(
                 waiting,
                 untilMicros,
                 judged -> lane.post(() -> {
@@ -270,7 +270,7 @@ final class ReadTask extends Task {
         } else if (!offered) {
             offered = true;
             offerOpen = true;
-            reads.post(() -> reads.toAnother(work, deadlineAt, outcome -> lane.post(() -> offerEnded(outcome))));
+            lane.toReplica(() -> reads.toAnother(work, deadlineAt, outcome -> lane.post(() -> offerEnded(outcome))));
         }
     }
 

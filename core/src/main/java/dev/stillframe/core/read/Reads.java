@@ -85,7 +85,7 @@ public final class Reads {
         this.submissions = parts.submissions();
         this.footprint = new Footprint(node.settings().heapBytes());
         this.mailbox = new Mailbox(() -> wake.run());
-        this.assignments = new Assignments(node, mailbox);
+        this.assignments = new Assignments(node);
         this.rehearsal = new Rehearsal(node, assignments);
         this.targets = new RelayTargets(node);
         this.relays = new Relays(node, targets);
@@ -198,7 +198,11 @@ public final class Reads {
     }
 
     void toReader(Work work, long deadlineAt, Consumer<Outcome> done) {
-        relays.send(work, deadlineAt, targets.readers(), done);
+        if (work instanceof Work.Read) {
+            relays.sendSoon(work, deadlineAt, targets.readers(), done);
+        } else {
+            relays.send(work, deadlineAt, targets.readers(), done);
+        }
     }
 
     /** Offers a read that is stuck here. When every node is stuck that would only add to their load, so it is rationed. */

@@ -6,6 +6,7 @@ import dev.stillframe.core.call.Request;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.node.Node;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ final class Relays {
 
     /** A target's deadline is this much earlier, so that its own verdict on a late read arrives in time. */
     private static final long RETURN_MICROS = 20_000;
+
+    private static final long GATHER_MICROS = 3_000;
 
     private static final class Trip {
         final Work work;
@@ -52,6 +55,8 @@ final class Relays {
     /** Bounded by the reads that the lanes have admitted, and by the leader's backlog. */
     private final Map<Long, Trip> trips = new LinkedHashMap<>();
 
+    private final List<Trip> gathered = new ArrayList<>();
+    private long nextBatchAt;
     private long nextId;
     private long nextDueAt = Long.MAX_VALUE;
 
@@ -64,10 +69,15 @@ final class Relays {
 
     /** {@code done} is called once, by the deadline, and perhaps before this returns. */
     void send(Work work, long deadlineAt, RelayTargets.Line line, Consumer<Outcome> done) {
-        long id = nextId++;
-        Trip trip = new Trip(work, deadlineAt, line, done);
-        trips.put(id, trip);
-        tryNext(id, trip);
+        start(new Trip(work, deadlineAt, line, done));
+    }
+
+    /**
+     * Sends work with the next batch. A batch costs both ends more than a page does, so while one is under way the next
+     * gathers. It leaves with the first answer, and so clients that wait for their answers never wait for a timer.
+     */
+    void sendSoon(Work work, long deadlineAt, RelayTargets.Line line, Consumer<Outcome> done) {
+        gathered.add(new Trip(work, deadlineAt, line, done));
     }
 
     void receive(int from, Relayed relayed) {
@@ -80,6 +90,7 @@ final class Relays {
         if (outcome == null) {
             trip.doubted &= from != trip.target;
         } else if (!(outcome instanceof Outcome.Declined)) {
+            nextBatchAt = 0;
             end(relayed.id(), trip, outcome);
         } else if (from == trip.target) {
             targets.declined(from);
@@ -98,6 +109,11 @@ final class Relays {
     }
 
     void turn() {
+        if (!gathered.isEmpty() && (trips.isEmpty() || node.timers().isDue(nextBatchAt))) {
+            nextBatchAt = node.now() + GATHER_MICROS;
+            gathered.forEach(this::start);
+            gathered.clear();
+        }
         targets.forEachToProbe(peer -> node.send(peer, new Relay(nextId++, 0, null)));
         if (trips.isEmpty() || !node.timers().isDue(nextDueAt)) {
             return;
@@ -115,7 +131,13 @@ final class Relays {
     }
 
     int count() {
-        return trips.size();
+        return trips.size() + gathered.size();
+    }
+
+    private void start(Trip trip) {
+        long id = nextId++;
+        trips.put(id, trip);
+        tryNext(id, trip);
     }
 
     private void review(long id, Trip trip) {

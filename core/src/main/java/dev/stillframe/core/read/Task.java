@@ -113,7 +113,7 @@ abstract sealed class Task permits ReadTask, InquiryTask {
         reviewAt = Long.MAX_VALUE;
         Reads reads = lane.reads;
         reads.node.counters().increment(Counter.LONG_READS);
-        reads.post(() -> followedBy(
+        lane.toReplica(() -> followedBy(
                 reads.assignments.assignSlow(work, sender, deadlineAt, outcome -> lane.post(() -> end(outcome)))));
     }
 

@@ -28,11 +28,13 @@ import org.jspecify.annotations.Nullable;
 public abstract class Run {
     private static final int MOST_LOG_LINES = 100;
 
+    /** A callee's failure, and the exception that stands for it. */
+    private record Raised(Failure failure, RuntimeException exception) {}
+
     protected final Shard shard;
     protected final ServiceMethod method;
     private @Nullable List<String> logged;
-    private @Nullable RuntimeException raised;
-    private @Nullable Failure raisedFor;
+    private @Nullable Raised raised;
 
     protected Run(Shard shard, ServiceMethod method) {
         this.shard = shard;
@@ -144,18 +146,18 @@ public abstract class Run {
 
     /** The exception for a callee's failure. Only its first line is the same on every node, so the code sees no more. */
     protected final RuntimeException raise(Failure failure) {
-        raisedFor = failure;
-        raised = failure.code() == Code.REJECTED
+        RuntimeException exception = failure.code() == Code.REJECTED
                 ? new Rejected(failure.message())
                 : new ServiceError(failure.message().lines().findFirst().orElse(""));
-        return raised;
+        raised = new Raised(failure, exception);
+        return exception;
     }
 
     /** What the method's caller is told of an exception that left it. */
     @SuppressWarnings("ReferenceEquality")
     protected final Failure failureOf(Throwable thrown) {
-        if (thrown == raised && raisedFor != null) {
-            return raisedFor;
+        if (raised != null && thrown == raised.exception()) {
+            return raised.failure();
         }
         return Thrown.failureOf(thrown, this);
     }

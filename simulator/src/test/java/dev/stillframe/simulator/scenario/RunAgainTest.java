@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.call.Consistency;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
@@ -182,7 +183,7 @@ class RunAgainTest {
     void aCallerWhoseCalleesEachWaitForOneGroupMovesThere() {
         stage.cluster.machine(READER).kill();
 
-        Stage.Reply walk = stage.read(0, "front.walk", 5_000);
+        Stage.Reply walk = stage.read(0, "front.walk", 5_000, Consistency.FRESH, false);
 
         assertThat(walk.outcome()).isEqualTo("6000");
         assertThat(walk.body().get("sub_reads").asInt()).isEqualTo(5_001);
