@@ -5,6 +5,7 @@ import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Response;
+import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Hold;
 import dev.stillframe.core.frame.Leaders;
@@ -57,6 +58,7 @@ public final class Replies {
     /** In order of arrival, which is near enough to the order of expiry. */
     private final SequencedMap<Identity.Attempt, Taken> taken = new LinkedHashMap<>();
 
+    private final Answered answered = new Answered();
     private final PriorityQueue<Held> held = new PriorityQueue<>(BY_STAMP);
     private final PriorityQueue<Held> barriers = new PriorityQueue<>(BY_STAMP);
     private long forgottenUpTo;
@@ -86,12 +88,15 @@ public final class Replies {
     /** Returns whether a command needs a job, which it does not if an earlier copy has one or has had its reply. */
     boolean take(Ticket ticket) {
         Taken known = taken.get(ticket.attempt());
-        if (known == null && mayHaveProposed(ticket.attempt())) {
+        boolean hasReceipt = known == null && answered.contains(ticket.attempt());
+        if (known == null && !hasReceipt && ticket.attempt().expires() <= forgottenUpTo) {
             node.outbox().send(ticket.route(), new Settled(ticket.attempt(), term, 0, expired()));
             return false;
         }
         if (known == null) {
-            taken.put(ticket.attempt(), new Taken(ticket));
+            var command = new Taken(ticket);
+            command.proposed = hasReceipt;
+            taken.put(ticket.attempt(), command);
             waitingCount++;
             return true;
         }
@@ -154,6 +159,7 @@ public final class Replies {
 
     /** Forgets commands as a block forgets their receipts. */
     void expire(long upTo) {
+        forgottenUpTo = Math.max(forgottenUpTo, answered.forget(upTo));
         while (!taken.isEmpty() && mayForget(taken.firstEntry(), upTo)) {
             forgottenUpTo =
                     Math.max(forgottenUpTo, taken.pollFirstEntry().getKey().expires());
@@ -179,7 +185,7 @@ public final class Replies {
 
     private boolean mayHaveProposed(Identity.Attempt attempt) {
         Taken known = taken.get(attempt);
-        return known == null ? attempt.expires() <= forgottenUpTo : known.proposed;
+        return known == null ? attempt.expires() <= forgottenUpTo || answered.contains(attempt) : known.proposed;
     }
 
     /** A sender whose clock is far behind is still waiting for an attempt that had expired when it came. */
@@ -203,5 +209,15 @@ public final class Replies {
         command.waiting = null;
         waitingCount--;
         command.reply = response instanceof Answer answer && answer.json().length > MOST_KEPT_BYTES ? null : settled;
+        if (place != null && isOutlivedByReceipt(ticket) && answered.add(ticket.attempt())) {
+            taken.remove(ticket.attempt());
+        }
+    }
+
+    /** It is not if its sender's clock is far behind, or idempotency keys are kept for only a moment. */
+    private boolean isOutlivedByReceipt(Ticket ticket) {
+        long leftMicros = ticket.attempt().expires() - node.clock().now();
+        return leftMicros > ticket.deadlineAt() - node.now()
+                && 2 * leftMicros < node.limits().micros(Limit.IDEMPOTENCY_MS);
     }
 }

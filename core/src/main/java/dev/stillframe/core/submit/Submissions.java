@@ -30,6 +30,7 @@ public final class Submissions {
     }
 
     private static final long RESEND_MICROS = 100_000;
+    private static final long REVIEW_MICROS_EACH = 2;
     private static final long PROBE_MICROS = 25_000;
     private static final long SHUN_MICROS = 200_000;
 
@@ -191,6 +192,8 @@ public final class Submissions {
             adrift = false;
             unsent.clear();
             List.copyOf(open.values()).forEach(this::review);
+            // A review of thousands must not be all that an overloaded node does.
+            reviewAt = Math.max(reviewAt, node.now() + REVIEW_MICROS_EACH * open.size());
             node.timers().wakeAt(reviewAt);
         }
     }

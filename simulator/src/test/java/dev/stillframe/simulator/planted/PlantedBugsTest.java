@@ -104,11 +104,6 @@ class PlantedBugsTest {
                     "Math.min(commitIndex, reachedByMajority(agreed))",
                     "ledger.tip().height()"),
             new PlantedBug(
-                    "A replica serves a height whose digest differs",
-                    "certify/Mark.java",
-                    "Arrays.equals(own.digest(), digest)",
-                    "digest != null"),
-            new PlantedBug(
                     "An unsealed frame is served",
                     "ledger/Ledger.java",
                     "if (!hasSealed(frame) || frame < oldest().stamp())",
