@@ -201,7 +201,12 @@ public final class Submissions {
     private long microsToGather(long deadlineAt) {
         long interval = horizon.blockIntervalMicros();
         boolean gathers = horizon.isCrowded() && deadlineAt - node.now() > 4 * interval;
-        return gathers ? Math.max(0, interval - node.clock().now() % interval - LEAD_MICROS) : 0;
+        long untilTick = interval - node.clock().now() % interval;
+        // Those that just missed the first batch go in a second. Any later would likely miss the tick too.
+        long lead = untilTick >= LEAD_MICROS
+                ? LEAD_MICROS
+                : untilTick >= LEAD_MICROS / 2 ? LEAD_MICROS / 2 : LEAD_MICROS - interval;
+        return gathers && interval >= 2 * LEAD_MICROS ? untilTick - lead : 0;
     }
 
     private void review(Submission submission) {
