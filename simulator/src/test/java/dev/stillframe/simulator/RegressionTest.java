@@ -168,6 +168,7 @@ class RegressionTest {
             // Just after an idle seal, the other group hands out a token that this one will not seal for a while.
             cluster.await(
                     "an idle seal", () -> cluster.machine(0).replica().status().lagMs() < 25);
+            runFor(10 * MILLISECOND);
             List<Response> fresh = new ArrayList<>();
             cluster.submit(1, request("cell-1", new Argument.Put("a", "v")), fresh::add);
             runFor(15 * MILLISECOND);

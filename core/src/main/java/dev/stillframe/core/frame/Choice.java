@@ -35,6 +35,7 @@ public final class Choice {
     /** The groups of the run that is being judged, or null before a run. */
     private @Nullable Heights touched;
 
+    private @Nullable View considered;
     private long needed;
     private int lacking = Topology.NO_GROUP;
 
@@ -101,10 +102,23 @@ public final class Choice {
         return Math.max(oldest, needed);
     }
 
+    /** While it waits. */
+    @SuppressWarnings("ReferenceEquality") // The same view would give the same verdict.
+    Verdict reconsider(View now) {
+        if (now == considered) {
+            return Verdict.WAIT;
+        }
+        Verdict verdict = touched == null ? prepare(now) : review(touched, now);
+        considered = verdict == Verdict.WAIT ? now : null;
+        return verdict;
+    }
+
     /** Before a run: looks for a frame that is at hand, and would stand whichever groups the read touches. */
-    Verdict prepare(View now) {
-        Heights live = now.live();
-        boolean found = live.next(0) >= 0 && settle(live, now) && earliestFor(live, now) <= now.stable();
+    private Verdict prepare(View now) {
+        boolean found = Math.max(oldest, now.liveEarliest()) <= now.stable()
+                && now.live().next(0) >= 0
+                && settle(now.live(), now)
+                && oldest <= now.stable();
         return found ? run(now.stable(), now, now.words()) : Verdict.WAIT;
     }
 
@@ -118,12 +132,12 @@ public final class Choice {
     }
 
     /** After a run that its own view could not vouch for. */
-    Verdict review(Heights groups, View now) {
+    private Verdict review(Heights groups, View now) {
         needed = 0;
         if (!settle(groups, now)) {
             return Verdict.WAIT;
         }
-        long earliest = earliestFor(groups, now);
+        long earliest = Math.max(oldest, View.earliestInOrder(groups, now.words()));
         long latest = View.latestInOrder(groups, now.words());
         if (earliest > latest) {
             needed = earliest;
@@ -139,11 +153,8 @@ public final class Choice {
         view = by;
         words = byWords;
         touched = null;
+        considered = null;
         return Verdict.RUN;
-    }
-
-    private long earliestFor(Heights groups, View now) {
-        return Math.max(oldest, View.earliestInOrder(groups, now.words()));
     }
 
     /** Raises {@link #oldest} by the first two rules, and returns whether that is done for all of these groups. */

@@ -45,9 +45,19 @@ final class Drafts {
     boolean turn() {
         long before = pace.round();
         long round = Math.min(hold.ownSeal(), table.sealedBy(node.topology().groupNumbers()));
-        if (pace.take(round, table.sealVersion() + questionCount, hurried)) {
+        boolean awaited = confirm();
+        // Questions that come while one is being confirmed share the next word.
+        if (pace.take(round, table.sealVersion() + questionCount, hurried && !isAnswering())) {
             draft(table.wanted() > before);
         }
+        return confirm() || awaited;
+    }
+
+    private boolean isAnswering() {
+        return !unconfirmed.isEmpty() && !unconfirmed.getLast().questions().isEmpty();
+    }
+
+    private boolean confirm() {
         boolean awaited = false;
         while (!unconfirmed.isEmpty()
                 && horizon.isConfirmed(unconfirmed.getFirst().pulseAt())) {

@@ -189,7 +189,7 @@ public final class Frames {
         View last = view;
         boolean advanced = live.next(0) >= 0 && covered > last.stable();
         long stable = advanced ? covered : last.stable();
-        node.topology().groupNumbers().forEach(group -> anchors.date(group, words[group], stable));
+        anchors.date(node.topology().groupNumbers(), words, stable);
         return new View(
                 stable,
                 advanced ? words : last.stableWords(),
@@ -197,6 +197,7 @@ public final class Frames {
                 Math.min(stable, heardByAll),
                 table.newest(),
                 live,
+                View.earliestInOrder(live, words),
                 anchors.copyOfReached(words.length),
                 anchors.copyOfYoungest(words.length),
                 anchors.last(),
@@ -206,7 +207,7 @@ public final class Frames {
     private void review(Waiting read) {
         Choice choice = read.choice();
         Heights touched = choice.touched();
-        Verdict verdict = touched == null ? choice.prepare(view) : choice.review(touched, view);
+        Verdict verdict = choice.reconsider(view);
         if (verdict == Verdict.WAIT && touched == null && node.timers().isDue(giveUpAt(read))) {
             verdict = choice.guess(view);
         }
@@ -217,7 +218,9 @@ public final class Frames {
         }
         waiting.add(read);
         if (touched != null) {
-            confirm(touched, choice.arrivedAt, choice.earliest());
+            if (touched.count() == 1 || node.timers().isDue(read.sinceMicros() + ROUND_MICROS)) {
+                confirm(touched, choice.earliest());
+            }
         } else if (choice.isFresh()
                 || view.anchor().atMicros() < choice.since
                 || view.heardByAll() < view.stable()
@@ -238,14 +241,14 @@ public final class Frames {
         if (!node.timers().isDue(wish.sinceMicros() + PATIENCE_MICROS / 2)) {
             return false;
         }
-        confirm(wish.groups(), Long.MIN_VALUE, wish.frame());
+        confirm(wish.groups(), wish.frame());
         return true;
     }
 
-    private void confirm(Heights groups, long sinceMicros, long stamp) {
+    private void confirm(Heights groups, long stamp) {
         for (int group = groups.next(0); group >= 0; group = groups.next(group + 1)) {
             if (node.topology().hasGroup(group)) {
-                questions.confirm(group, sinceMicros, stamp);
+                questions.confirm(group, stamp);
             }
         }
     }

@@ -8,7 +8,7 @@ import java.util.List;
 /** What a node that serves reads asks of leaders: to be kept informed, and to confirm their seals when a read waits. */
 final class Questions {
     static final long LISTEN_MICROS = 250_000;
-    private static final long UNANSWERED_MICROS = 40_000;
+    private static final long UNANSWERED_MICROS = 30_000;
     /** The least time between questions to one group, which all waiting reads share. */
     private static final long GAP_MICROS = 5_000;
     /** After this long with another group, a node tries its usual one again. */
@@ -89,8 +89,13 @@ final class Questions {
         }
     }
 
-    /** Asks a group to seal a stamp and to confirm a new word, unless it has been asked since a time and lately. */
-    void confirm(int group, long sinceMicros, long stamp) {
+    /** Asks a group to seal a stamp and to confirm a new word, unless it has been asked lately. */
+    void confirm(int group, long stamp) {
+        confirm(group, NEVER, stamp);
+    }
+
+    /** Asks sooner if the last question was from before a time. */
+    private void confirm(int group, long sinceMicros, long stamp) {
         boolean unanswered = answeredAt[group] < askedAt[group];
         long gap = askedAt[group] < sinceMicros ? GAP_MICROS : UNANSWERED_MICROS;
         if (node.timers().isDue(askedAt[group] + gap)) {

@@ -11,6 +11,7 @@ import dev.stillframe.core.frame.Anchors.Bound;
  * @param heardByAll the newest frame that the words cover with no group left out
  * @param newest the latest seal of any group
  * @param live the groups that are not left out
+ * @param liveEarliest the earliest frame at which those are in order
  * @param wallLeadMicros how far the wall clock was ahead of the monotonic one
  */
 record View(
@@ -20,13 +21,14 @@ record View(
         long heardByAll,
         long newest,
         Heights live,
+        long liveEarliest,
         Bound[] reached,
         Bound[] youngest,
         Bound anchor,
         long wallLeadMicros) {
     static final long UNKNOWN = Long.MAX_VALUE;
     static final View NONE =
-            new View(0, new Word[0], new Word[0], 0, 0, new Heights(0), new Bound[0], new Bound[0], Bound.NONE, 0);
+            new View(0, new Word[0], new Word[0], 0, 0, new Heights(0), 0, new Bound[0], new Bound[0], Bound.NONE, 0);
 
     static Word wordOf(int group, Word[] words) {
         return group < words.length ? words[group] : Word.NONE;

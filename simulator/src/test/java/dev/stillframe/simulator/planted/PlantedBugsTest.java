@@ -145,8 +145,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A word from before an anchor dates a group",
                     "frame/Anchors.java",
-                    "word.heardOf(anchor.group()) > anchor.sealed()",
-                    "word.sealed() > 0"),
+                    "if (heard > anchor.sealed())",
+                    "if (heard > 0)"),
             new PlantedBug(
                     "An update's reads are not checked for order",
                     "propose/Trial.java",
