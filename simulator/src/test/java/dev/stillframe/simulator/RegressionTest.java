@@ -164,7 +164,7 @@ class RegressionTest {
         start(2, 1, Limits.DEFAULTS);
         cluster.isolate(node -> node == 1);
         runFor(SECOND);
-        for (int deadlineMs : new int[] {1, 1, 1, 1_000}) {
+        for (int deadlineMs : new int[] {40, 40, 40, 1_000}) {
             // Just after an idle seal, the other group hands out a token that this one will not seal for a while.
             cluster.await(
                     "an idle seal", () -> cluster.machine(0).replica().status().lagMs() < 25);
@@ -172,9 +172,12 @@ class RegressionTest {
             List<Response> fresh = new ArrayList<>();
             cluster.submit(1, request("cell-1", new Argument.Put("a", "v")), fresh::add);
             runFor(15 * MILLISECOND);
+            // A read asks for the seal that it needs, so it is the disk that makes the first three give up.
+            cluster.machine(0).drive().slowBy(deadlineMs == 40 ? 900 * MILLISECOND : 0);
             Response response =
                     cluster.call(0, read("cell-0", answer(fresh.getFirst()).token(), deadlineMs, Consistency.FRAME));
-            assertThat(response).isInstanceOf(deadlineMs == 1 ? Failure.class : Answer.class);
+            assertThat(response).isInstanceOf(deadlineMs == 40 ? Failure.class : Answer.class);
+            cluster.machine(0).drive().repair();
             runFor(300 * MILLISECOND);
         }
     }
