@@ -118,9 +118,9 @@ final class Feed {
             stuckSince = NEVER;
             sourceDown = false;
         }
-        if (last == height()) {
-            sources.delivered(from, last > before);
-        } else if (last > height() && base == null && unapplied.isEmpty() && node.now() >= resendAt) {
+        if (last <= height()) {
+ sources.delivered(from, last, before);
+ } else if (base == null && unapplied.isEmpty() && node.now() >= resendAt) {
             resendAt = node.now() + RESEND_MICROS;
             sources.tell(new Subscribe(Subscribe.Kind.START, height()));
         }

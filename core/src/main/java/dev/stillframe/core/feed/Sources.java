@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * Which replica of one group this node hears. It never leaves a source on suspicion. It subscribes to a rival as well, and
- * keeps whichever delivers first. Readers share a home replica in each group, so that few followers wake for them, and
+ * moves there only if that one stays ahead, since a stall is more often the whole group's. Readers share a home replica in each group, so that few followers wake for them, and
  * that one is tried again from time to time.
  */
 final class Sources {
@@ -15,6 +15,8 @@ final class Sources {
     private static final int READERS_PER_SOURCE = 8;
     private static final long FIRST_RIVAL_MICROS = 40_000;
     private static final long LAST_RIVAL_MICROS = 160_000;
+    private static final long LEAD_MICROS = 20_000;
+    private static final long NO_LEAD = Long.MAX_VALUE;
     private static final long HOME_TRIAL_MICROS = 600_000;
     private static final long FIRST_RETURN_MICROS = 2_000_000;
     private static final long LAST_RETURN_MICROS = 32_000_000;
@@ -24,6 +26,10 @@ final class Sources {
     private int source;
     private int rival = NONE;
     private int rivalsTried;
+
+    /** A height that the rival has delivered and the source has not. */
+    private long leadHeight = NO_LEAD;
+
     private long rivalUntil;
     private long returnAt;
     private long returnGapMicros = FIRST_RETURN_MICROS;
@@ -47,15 +53,20 @@ final class Sources {
         }
     }
 
-    /**
-     * Hears that a replica has delivered the newest block that this node has.
-     *
-     * @param first whether nobody else had
-     */
-    void delivered(int from, boolean first) {
-        if (from != rival || !(first || from == home())) {
-            return;
+    /** Hears that a replica has delivered up to a height, when this node had {@code before}. */
+    void delivered(int from, long height, long before) {
+        if (from == source && height >= leadHeight) {
+            leadHeight = NO_LEAD;
+        } else if (from == rival && from == home() && height >= before) {
+            promoteRival();
+        } else if (from == rival && height > before && leadHeight == NO_LEAD) {
+            leadHeight = height;
+            rivalUntil = node.now() + LEAD_MICROS;
         }
+    }
+
+    private void promoteRival() {
+        int from = rival;
         if (source == home()) {
             // One that fails again soon after it was taken back is left for longer.
             boolean relapsed = homeSince > 0 && node.now() - homeSince < LAST_RETURN_MICROS;
@@ -72,7 +83,10 @@ final class Sources {
 
     /** Starts and ends trials, and returns when to be called again. {@code height} is the last that this node has. */
     long turn(boolean overdue, long height) {
-        if (rival != NONE && node.now() < rivalUntil && !(overdue && rivalsTried == 0)) {
+        if (leadHeight != NO_LEAD && node.now() >= rivalUntil) {
+            promoteRival();
+        }
+        if (rival != NONE && node.now() < rivalUntil && (leadHeight != NO_LEAD || !overdue || rivalsTried > 0)) {
             return rivalUntil;
         }
         if (overdue) {
@@ -113,6 +127,7 @@ final class Sources {
     }
 
     private void dismissRival() {
+        leadHeight = NO_LEAD;
         if (rival != NONE) {
             send(rival, new Subscribe(Subscribe.Kind.STOP, Subscribe.NO_HEIGHT));
             rival = NONE;

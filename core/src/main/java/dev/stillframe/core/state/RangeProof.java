@@ -26,6 +26,8 @@ public final class RangeProof {
         void withheld(byte[] key, int keyLength);
     }
 
+    private static final int SHORT_VALUES = 1024;
+
     private final Decoder in;
     private final byte[] from;
     private final Sink sink;
@@ -33,6 +35,11 @@ public final class RangeProof {
     private final byte[] key = new byte[2 * (Rows.MAX_KEY_BYTES + 1)];
     private final Encoder valueHashes = new Encoder();
     private final Hasher hasher = new Hasher();
+    
+    // Flags and counts repeat, and hashing them is most of the work. A value is noted after a leading 1.
+    private final long[] shortValues = new long[SHORT_VALUES];
+    private final byte[][] shortHashes = new byte[SHORT_VALUES][];
+
     private byte[] end;
 
     private RangeProof(Decoder in, byte[] from, byte[] to, Sink sink) {
@@ -140,6 +147,22 @@ public final class RangeProof {
         return sha256.digest();
     }
 
+    private byte[] hashOf(int offset, int length) {
+        if (length >= Long.BYTES) {
+            return hasher.hashValue(in.buffer(), offset, length);
+        }
+        long value = 1;
+        for (int i = offset; i < offset + length; i++) {
+            value = value << Byte.SIZE | (in.buffer()[i] & 0xFF);
+        }
+        int slot = (int) ((value * 0x9E3779B97F4A7C15L) >>> 32) & (SHORT_VALUES - 1);
+        if (shortValues[slot] != value) {
+            shortValues[slot] = value;
+            shortHashes[slot] = hasher.hashValue(in.buffer(), offset, length).clone();
+        }
+        return shortHashes[slot];
+    }
+
     private void readValue(int keyLength) {
         boolean wanted = Arrays.compareUnsigned(key, 0, keyLength, from, 0, from.length) >= 0
                 && Arrays.compareUnsigned(key, 0, keyLength, end, 0, end.length) < 0;
@@ -152,7 +175,7 @@ public final class RangeProof {
             return;
         }
         int offset = in.skip(length);
-        valueHashes.raw(hasher.hashValue(in.buffer(), offset, length));
+        valueHashes.raw(hashOf(offset, length));
         if (wanted) {
             sink.row(key, keyLength, in.buffer(), offset, length);
         }

@@ -140,28 +140,38 @@ final class Branch {
         return entries[place] >>> Integer.SIZE;
     }
 
-    /** Loads the entries near a place into the processor's cache. The result means nothing. */
-    long touch(int place) {
-        return entries[Math.max(0, place - NEAR / 2)] + entries[place] + entries[Math.min(count - 1, place + NEAR / 2)];
-    }
-
     int guess(long head) {
         return within((int) ((head - baseHead) * slope) + (count >> 2), count - 1);
     }
 
+    /** Corrects a guess by the head that is found there, and returns the first of the entries around it. */
+    int near(long head, int guess) {
+        return within(guess + (int) ((head - headAt(guess)) * slope) - NEAR / 2, count - NEAR);
+    }
+
+    /** Loads the entries from {@link #near} on into the processor's cache. The result means nothing. */
+    long touch(int near) {
+        int last = Math.min(near + NEAR, count - 1);
+        return entries[near] + entries[(near + last) >>> 1] + entries[last];
+    }
+
     /** The last entry whose head is not above this one, or else the first. If the two are equal, its fence may be above. */
     int floor(long head) {
-        int place = 0;
-        int span = count;
-        if (count > NEAR) {
-            int guess = guess(head);
-            int first = within(guess + (int) ((head - headAt(guess)) * slope) - NEAR / 2, count - NEAR);
-            if ((first == 0 || headAt(first) <= head) && (first + NEAR == count || headAt(first + NEAR) > head)) {
-                place = first;
-                span = NEAR;
-            }
+        return floor(head, near(head, guess(head)));
+    }
+
+    int floor(long head, int near) {
+        if (count < NEAR
+                || (near > 0 && headAt(near) > head)
+                || (near + NEAR < count && headAt(near + NEAR) <= head)) {
+            return search(head, 0, count);
         }
-        for (; span > 1; span -= span >> 1) {
+        return search(head, near, NEAR);
+    }
+
+    private int search(long head, int first, int entryCount) {
+        int place = first;
+        for (int span = entryCount; span > 1; span -= span >> 1) {
             place += (span >> 1) & (int) ((headAt(place + (span >> 1)) - head - 1) >> 63);
         }
         return place;

@@ -17,6 +17,8 @@ final class Prefetch {
     private final @Nullable Branch[] branches = new Branch[MOST_ROWS];
     private final byte[][] keys = new byte[MOST_ROWS][];
     private final long[] words = new long[MOST_ROWS];
+    private final @Nullable Root[] roots = new Root[MOST_ROWS];
+    private final long[] heads = new long[MOST_ROWS];
     private final int[] places = new int[MOST_ROWS];
 
     /** Keeps what was loaded, or the compiler would leave the loads out. */
@@ -31,7 +33,8 @@ final class Prefetch {
     void add(Hint hint, Index index, long word, byte[] key, int length) {
         Root root = index.root();
         hints[count] = hint;
-        branches[count] = root.branch(root.placeOf(word, key, length));
+        roots[count] = root;
+        branches[count] = root.top();
         keys[count] = root.needsKeys() ? Arrays.copyOf(key, length) : NO_KEY;
         words[count] = word;
         hint.row = count;
@@ -41,18 +44,13 @@ final class Prefetch {
     }
 
     void run() {
+        route();
         for (int i = 0; i < count; i++) {
-            loaded[i] = branch(i).count();
+            branches[i] = Objects.requireNonNull(roots[i]).branch(places[i]);
         }
+        route();
         for (int i = 0; i < count; i++) {
-            words[i] = branch(i).head(words[i], keys[i], keys[i].length);
-            places[i] = branch(i).guess(words[i]);
-        }
-        for (int i = 0; i < count; i++) {
-            loaded[i] = branch(i).touch(places[i]);
-        }
-        for (int i = 0; i < count; i++) {
-            places[i] = branch(i).number(branch(i).floor(words[i]));
+            places[i] = branch(i).number(places[i]);
         }
         for (int i = 0; i < count; i++) {
             loaded[i] = cells.touch(places[i]);
@@ -63,6 +61,27 @@ final class Prefetch {
             hint.cell = hint.row == i ? places[i] : hint.cell;
         }
         count = 0;
+    }
+
+    /** Finds each row's place in its branch. Where heads tie it may be too high, which a lookup notices. */
+    private void route() {
+        for (int i = 0; i < count; i++) {
+            loaded[i] = branch(i).count();
+        }
+        for (int i = 0; i < count; i++) {
+            heads[i] = branch(i).head(words[i], keys[i], keys[i].length);
+            places[i] = branch(i).guess(heads[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            loaded[i] = branch(i).headAt(places[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            places[i] = branch(i).near(heads[i], places[i]);
+            loaded[i] = branch(i).touch(places[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            places[i] = branch(i).floor(heads[i], places[i]);
+        }
     }
 
     private Branch branch(int row) {

@@ -19,10 +19,15 @@ final class Root {
         this.branches = branches.toArray(new Branch[0]);
         this.skip = skip;
         this.top = Branch.of(branches.stream().map(Branch::low).toList(), new int[branches.size()], 0, skip);
-        this.needsKeys = branches.stream().anyMatch(Branch::needsKeys);
+        this.needsKeys = top.needsKeys() || branches.stream().anyMatch(Branch::needsKeys);
     }
 
-    /** Whether any of its branches does. */
+    /** Routes among the branches. */
+    Branch top() {
+        return top;
+    }
+
+    /** Whether the top or any branch does. */
     boolean needsKeys() {
         return needsKeys;
     }
