@@ -73,8 +73,12 @@ final class Leaf {
     /** Steps back to the version that stood at a frame, and returns false if that is gone or was never here. */
     boolean rewind(long frame, int generation) {
         while (stamp() > frame) {
+ long newer = stamp();
             if (previous() == Cells.NONE || !load(previous(), generation)) {
                 return false;
+            }
+            if (stamp() >= newer) {
+                throw new IllegalStateException("a version that a frame needs has been freed");
             }
         }
         return true;
