@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Store {
     private static final int FULL_PERCENT = 92;
+    
+    /** From here on a row is kept only at its second fetch, so that those read once do not push out the others. */
+    private static final int CHOOSY_PERCENT = 88;
+
     private static final int WHOLE_PERCENT = 80;
     private static final int VERSIONS_PERCENT = 8;
     private static final int EVICTED_AT_ONCE = 32;
@@ -76,7 +80,8 @@ public final class Store {
 
     /** Takes a row that was fetched at a frame, or null for one that was absent, and keeps it if that is safe. */
     public void offer(int group, byte[] key, byte @Nullable [] value, long frame) {
-        if (group(group).offer(key, value, frame)) {
+        boolean wanted = fillPercent() < CHOOSY_PERCENT || recent.isFetchedAgain(key);
+        if (wanted && group(group).offer(key, value, frame)) {
             makeRoom();
         }
     }
@@ -164,7 +169,11 @@ public final class Store {
     }
 
     private boolean isFull() {
-        return cells.slabBytes() > capacityBytes() / 100 * FULL_PERCENT || heapBytes() > mostHeapBytes;
+        return fillPercent() >= FULL_PERCENT;
+    }
+
+    private long fillPercent() {
+        return Math.max(100 * cells.slabBytes() / capacityBytes(), 100 * heapBytes() / mostHeapBytes);
     }
 
     /** Takes an eighth off every group's window. */
