@@ -23,13 +23,13 @@ final class Cells {
 
     static final int LARGEST_BYTES = 64 << 10;
     static final int USUAL_SLACK_BYTES = 8;
+    static final int TOUCHED_LINES = 10;
 
     private static final int UNIT_SHIFT = 4;
     private static final int LEAST_SLAB_BYTES = 4 << 10;
     private static final int MOST_SLAB_BYTES = 4 * LARGEST_BYTES;
     private static final int LINE_BYTES = 64;
-    private static final int USUAL_LINES = 4;
-    private static final int TOUCHED_LINES = 9;
+    
 
     /** The cells of one size. */
     private static final class Size {
@@ -145,19 +145,26 @@ final class Cells {
         MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, into, 0, length);
     }
 
-    /** Loads the start of a cell into the processor's cache. The result means nothing. */
-    int touch(int cell) {
+    /**
+     * Loads the first lines of some cells into the processor's cache. The result means nothing. The loop that loads does
+     * nothing else, so that as many misses as can be are under way at once.
+     *
+     * @param lines room for {@link #TOUCHED_LINES} offsets of each cell
+     */
+    int touch(int[] touched, int count, long[] lines) {
         MemorySegment memory = region.memory();
-        long offset = offsetOf(cell);
-        long last = Math.min(offset + sizeOf(cell), memory.byteSize()) - 1;
-        int sum = 0;
-        for (int line = 0; line < USUAL_LINES; line++) {
-            sum += memory.get(ValueLayout.JAVA_BYTE, Math.min(offset + (long) line * LINE_BYTES, last));
-        }
-        if (last - offset >= (USUAL_LINES - 1) * LINE_BYTES) {
-            for (int line = USUAL_LINES; line < TOUCHED_LINES; line++) {
-                sum += memory.get(ValueLayout.JAVA_BYTE, Math.min(offset + (long) line * LINE_BYTES, last));
+        int lineCount = 0;
+        for (int i = 0; i < count; i++) {
+            long offset = offsetOf(touched[i]);
+            long last = Math.min(offset + Math.max(1, sizeOf(touched[i])), memory.byteSize()) - 1;
+            for (int line = 0; line < TOUCHED_LINES; line++) {
+                lines[lineCount + line] = (offset & -LINE_BYTES) + (long) line * LINE_BYTES;
             }
+            lineCount += (int) Math.min(last / LINE_BYTES - offset / LINE_BYTES + 1, TOUCHED_LINES);
+        }
+        int sum = 0;
+        for (int line = 0; line < lineCount; line++) {
+            sum += memory.get(ValueLayout.JAVA_BYTE, lines[line]);
         }
         return sum;
     }

@@ -101,7 +101,7 @@ final class Editor {
         if (oldMark == Leaf.NO_ROW || (growth > 0 && at.leaf.rowBytes() + growth > Packer.MOST_ROW_BYTES)) {
             return false;
         }
-        at.leaf.writeWith(oldMark, mark, value, offset, patched);
+        at.leaf.writeWith(mark, value, offset, patched);
         Leaf.setVersion(patched.buffer(), 0, newStamp(), newPrevious());
         int cell = cells.write(patched.buffer(), 0, patched.size());
         install(target, List.of(), cell == Cells.NONE ? null : new int[] {cell});

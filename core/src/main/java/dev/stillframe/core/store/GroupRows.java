@@ -305,7 +305,7 @@ public final class GroupRows {
             EmptyLeaf empty = emptyLeaves.removeFirst();
             if (!empty.index().isDropped()) {
                 at.seek(empty.index(), empty.fence(), empty.fence().length, cells.generation());
-                if (at.leaf.isEmpty() && at.leaf.stamp() <= oldestFrame && at.branchPlace() + at.leafPlace() > 0) {
+                if (at.leaf.count() == 0 && at.leaf.stamp() <= oldestFrame && at.branchPlace() + at.leafPlace() > 0) {
                     // A lane that took the window before it moved must not find the neighbour in this leaf's place.
                     cells.nextGeneration();
                     empty.index().remove(at);

@@ -8,17 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts a {@link RowList} into leaves, and holds them, end to end, until they are written to their cells. */
 final class Packer {
-    // A lookup copies a whole leaf and walks half of it. These keep that to a few cache lines.
-    static final int MOST_ROWS = 16;
-    static final int MOST_ROW_BYTES = 480;
+    /** A lookup copies a whole leaf. This keeps that to a few cache lines. */
+    static final int MOST_ROW_BYTES = 512;
 
-    private static final int ROW_OVERHEAD_BYTES = 3;
-    private static final byte[] BLANK_HEADER = new byte[Leaf.HEADER_BYTES];
+    private static final int ROW_OVERHEAD_BYTES = Leaf.SLOT_BYTES + 2;
+    private static final byte[] BLANK = new byte[Leaf.HEADER_BYTES + Leaf.SLOT_BYTES * Leaf.MOST_ROWS];
 
     private final Encoder out = new Encoder(512);
     private final List<byte[]> fences = new ArrayList<>();
     private int[] starts = new int[4];
-    private int[] shared = new int[2 * MOST_ROWS];
+    
 
     /**
      * @param skip the length of the table's prefix
@@ -27,12 +26,6 @@ final class Packer {
     void pack(RowList rows, int skip, boolean ascending) {
         out.truncate(0);
         fences.clear();
-        if (shared.length < rows.count()) {
-            shared = new int[2 * rows.count()];
-        }
-        for (int row = 0; row < rows.count(); row++) {
-            shared[row] = rows.shared(row);
-        }
         int first = 0;
         do {
             int end = fill(rows, first);
@@ -73,16 +66,20 @@ final class Packer {
 
     /** The end of the fullest leaf that can start at a row. */
     private int fill(RowList rows, int first) {
-        int bytes = 0;
-        int end = first;
-        while (end < rows.count() && end - first < MOST_ROWS) {
-            bytes += ROW_OVERHEAD_BYTES + rows.keyLength(end) - shared[end] + Leaf.valueLength(rows.mark(end));
-            if (bytes > MOST_ROW_BYTES && end > first) {
-                break;
-            }
+        int most = Math.min(rows.count(), first + Leaf.MOST_ROWS);
+        if (most == first || bytesOf(rows, first, most) <= MOST_ROW_BYTES) {
+            return most;
+        }
+        int end = first + 1;
+        while (end < most && bytesOf(rows, first, end + 1) <= MOST_ROW_BYTES) {
             end++;
         }
         return end;
+    }
+
+    /** About what some rows take in one leaf. */
+    private static int bytesOf(RowList rows, int first, int end) {
+        return rows.sizeBytes(first, end) + (end - first) * (ROW_OVERHEAD_BYTES - rows.shared(first - 1, end - 1));
     }
 
     private void write(RowList rows, int first, int end, int skip) {
@@ -94,15 +91,17 @@ final class Packer {
         // A later leaf's fence is the shortest key that is above the row before it and not above its own first.
         byte[] fence = first == 0
                 ? rows.key(RowList.FENCE)
-                : Arrays.copyOfRange(rows.bytes(), rows.keyStart(first), rows.keyStart(first) + shared[first] + 1);
+                : Arrays.copyOfRange(rows.bytes(), rows.keyStart(first), rows.keyStart(first) + rows.shared(first - 1, first) + 1);
         fences.add(fence);
-        out.raw(BLANK_HEADER).raw(fence, skip, fence.length - skip);
+        int stem = first == end ? skip : rows.sharedWith(end - 1, fence);
+        out.raw(BLANK, 0, Leaf.HEADER_BYTES + Leaf.SLOT_BYTES * (end - first)).raw(fence, skip, fence.length - skip);
+        Leaf.setShape(out.buffer(), start, fence.length - skip, stem - skip, end - first);
         for (int row = first; row < end; row++) {
-            int same = row == first && first > 0 ? fence.length : shared[row];
-            int rest = rows.keyLength(row) - same;
-            out.varint(same).varint(rest).varint(rows.mark(row));
-            out.raw(rows.bytes(), rows.keyStart(row) + same, rest + Leaf.valueLength(rows.mark(row)));
+            int rest = rows.keyLength(row) - stem;
+            out.varint(rest).varint(rows.mark(row));
+            out.raw(rows.bytes(), rows.keyStart(row) + stem, rest + Leaf.valueLength(rows.mark(row)));
+            int tag = (int) Keys.tag(rows.bytes(), rows.keyStart(row), rows.keyLength(row));
+            Leaf.setSlot(out.buffer(), start, row - first, tag, out.size() - start);
         }
-        Leaf.setLengths(out.buffer(), start, out.size() - start, fence.length - skip);
     }
 }

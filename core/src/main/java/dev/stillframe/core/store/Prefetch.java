@@ -19,6 +19,7 @@ final class Prefetch {
     private final long[] words = new long[MOST_ROWS];
     private final @Nullable Root[] roots = new Root[MOST_ROWS];
     private final long[] heads = new long[MOST_ROWS];
+    private final long[] lines = new long[MOST_ROWS * Cells.TOUCHED_LINES];
     private final int[] places = new int[MOST_ROWS];
 
     /** Keeps what was loaded, or the compiler would leave the loads out. */
@@ -44,6 +45,9 @@ final class Prefetch {
     }
 
     void run() {
+ if (count == 0) {
+ return;
+ }
         route();
         for (int i = 0; i < count; i++) {
             branches[i] = Objects.requireNonNull(roots[i]).branch(places[i]);
@@ -52,9 +56,7 @@ final class Prefetch {
         for (int i = 0; i < count; i++) {
             places[i] = branch(i).number(places[i]);
         }
-        for (int i = 0; i < count; i++) {
-            loaded[i] = cells.touch(places[i]);
-        }
+        loaded[0] = cells.touch(places, count, lines);
         for (int i = 0; i < count; i++) {
             Hint hint = Objects.requireNonNull(hints[i]);
             // Another key may have taken the hint since.

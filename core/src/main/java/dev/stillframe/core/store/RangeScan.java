@@ -22,7 +22,7 @@ final class RangeScan {
 
     private final Cells cells;
     private final Position at;
-    private final RowList rows = new RowList();
+    
     private List<Entry> found = List.of();
     private long bytesLeft;
 
@@ -65,20 +65,18 @@ final class RangeScan {
             if (!at.leaf.rewind(frame, generation)) {
                 return cells.isStill(generation) ? Outcome.UNKNOWN : Outcome.DISTURBED;
             }
-            at.leaf.unpack(index.prefix, rows);
-            int first = rows.ceiling(0, rest.from(), 0, rest.from().length);
-            int end = rows.ceiling(first, rest.to(), 0, rest.to().length);
+            Leaf leaf = at.leaf;
+            int first = leaf.ceiling(index.prefix, rest.from());
+            int end = leaf.ceiling(index.prefix, rest.to());
             for (int i = 0; i < end - first; i++) {
-                int row = backward ? end - 1 - i : first + i;
-                if (rows.mark(row) == Leaf.TOO_LARGE) {
+                if (leaf.open(backward ? end - 1 - i : first + i) == Leaf.TOO_LARGE) {
                     return Outcome.UNKNOWN;
                 }
-                if (!take(row, range.limit())) {
+                if (!take(leaf.entry(index.prefix), range.limit())) {
                     return Outcome.DONE;
                 }
             }
-            last |= !backward
-                    && (end < rows.count() || rows.compare(RowList.FENCE, rest.to(), 0, rest.to().length) >= 0);
+            last |= !backward && end < leaf.count();
             if (last || !at.step(backward)) {
                 return Outcome.DONE;
             }
@@ -100,8 +98,7 @@ final class RangeScan {
     }
 
     /** Returns whether the scan wants more. */
-    private boolean take(int row, int limit) {
-        Entry entry = new Entry(rows.key(row), rows.value(row));
+    private boolean take(Entry entry, int limit) {
         found.add(entry);
         bytesLeft -= (long) entry.key().length + entry.value().length;
         return found.size() < limit && bytesLeft >= 0;

@@ -61,6 +61,11 @@ final class RowList {
         return end;
     }
 
+    /** The keys and values of the rows from one up to but excluding another. */
+    int sizeBytes(int from, int to) {
+        return (to == count ? end : keyStart(to)) - keyStart(from);
+    }
+
     byte[] bytes() {
         return bytes;
     }
@@ -85,10 +90,6 @@ final class RowList {
         return Arrays.copyOfRange(bytes, keyStart(row), keyEnd(row));
     }
 
-    byte[] value(int row) {
-        return Arrays.copyOfRange(bytes, keyEnd(row), keyEnd(row) + Leaf.valueLength(mark(row)));
-    }
-
     int compare(int row, byte[] key, int offset, int length) {
         return Arrays.compareUnsigned(bytes, keyStart(row), keyEnd(row), key, offset, offset + length);
     }
@@ -108,10 +109,15 @@ final class RowList {
         return low;
     }
 
-    /** How many bytes a row's key shares with the one before it. */
-    int shared(int row) {
-        int same = Arrays.mismatch(bytes, keyStart(row - 1), keyEnd(row - 1), bytes, keyStart(row), keyEnd(row));
-        return same < 0 ? keyLength(row) : same;
+    /** How many bytes two rows' keys share. */
+    int shared(int one, int other) {
+        int same = Arrays.mismatch(bytes, keyStart(one), keyEnd(one), bytes, keyStart(other), keyEnd(other));
+        return same < 0 ? keyLength(one) : same;
+    }
+
+    int sharedWith(int row, byte[] key) {
+        int same = Arrays.mismatch(bytes, keyStart(row), keyEnd(row), key, 0, key.length);
+        return same < 0 ? key.length : same;
     }
 
     private int reserve(int keyLength, int mark) {

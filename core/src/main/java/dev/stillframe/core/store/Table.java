@@ -13,7 +13,7 @@ public final class Table {
     public static final long DEPLOYMENT = 1;
 
     /** What a table with no rows takes. */
-    public static final long EMPTY_BYTES = Leaf.HEADER_BYTES;
+    public static final long EMPTY_BYTES = 32;
 
     private final long id;
     private final byte[] prefix;
