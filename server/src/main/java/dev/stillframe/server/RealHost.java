@@ -35,7 +35,8 @@ final class RealHost implements Host {
         this.disk = disk;
         this.logWorker = new ThreadWorker("log", loop);
         this.bulkWorker = new ThreadWorker("bulk", loop);
-        this.fillWorker = new ThreadWorker("fill", loop);
+        this.fillWorker =
+                new ThreadWorker("fill", Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 3), loop);
         this.proofWorker = new ThreadWorker("proof", loop);
         this.serviceWorker = new ServiceRunner(loop, stalls);
     }

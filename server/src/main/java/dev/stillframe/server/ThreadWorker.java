@@ -11,11 +11,18 @@ final class ThreadWorker implements Worker {
     private final Executor loop;
 
     ThreadWorker(String name, Executor loop) {
-        this.thread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
-                .name(name)
-                .daemon()
-                .stackSize(NodeLoop.STACK_BYTES)
-                .factory());
+        this(name, 1, loop);
+    }
+
+    /** With several threads, jobs may end in any order. */
+    ThreadWorker(String name, int threads, Executor loop) {
+        this.thread = Executors.newFixedThreadPool(
+                threads,
+                Thread.ofPlatform()
+                        .name(name)
+                        .daemon()
+                        .stackSize(NodeLoop.STACK_BYTES)
+                        .factory());
         this.loop = loop;
     }
 

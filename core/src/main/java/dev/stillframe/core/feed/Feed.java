@@ -119,8 +119,8 @@ final class Feed {
             sourceDown = false;
         }
         if (last <= height()) {
- sources.delivered(from, last, before);
- } else if (base == null && unapplied.isEmpty() && node.now() >= resendAt) {
+            sources.delivered(from, last, before);
+        } else if (base == null && unapplied.isEmpty() && node.now() >= resendAt) {
             resendAt = node.now() + RESEND_MICROS;
             sources.tell(new Subscribe(Subscribe.Kind.START, height()));
         }

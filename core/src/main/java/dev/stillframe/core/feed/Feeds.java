@@ -29,8 +29,8 @@ public final class Feeds {
     /** What one turn applies, so that a bulk load cannot hold up consensus. It takes about 3 ms. */
     private static final long TURN_BYTES = 256 << 10;
 
-    /** Enough to keep the worker that checks them busy. */
-    private static final int MOST_PIECES = 4;
+    /** Enough to keep the threads that check them busy. */
+    private static final int MOST_PIECES = 8;
 
     /** How long a group that is down keeps a new reader from being ready, and how long anything may. */
     private static final long SILENT_MICROS = 2_000_000;

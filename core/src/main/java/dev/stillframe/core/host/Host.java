@@ -36,7 +36,7 @@ public interface Host {
         return bulkWorker();
     }
 
-    /** For pieces of tables and other nodes' long scans, which must not wait behind a checkpoint. */
+    /** For pieces of tables and other nodes' long scans, which must not wait behind a checkpoint. It may run several at once. */
     default Worker fillWorker() {
         return bulkWorker();
     }

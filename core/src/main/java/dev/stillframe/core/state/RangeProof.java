@@ -35,7 +35,7 @@ public final class RangeProof {
     private final byte[] key = new byte[2 * (Rows.MAX_KEY_BYTES + 1)];
     private final Encoder valueHashes = new Encoder();
     private final Hasher hasher = new Hasher();
-    
+
     // Flags and counts repeat, and hashing them is most of the work. A value is noted after a leading 1.
     private final long[] shortValues = new long[SHORT_VALUES];
     private final byte[][] shortHashes = new byte[SHORT_VALUES][];

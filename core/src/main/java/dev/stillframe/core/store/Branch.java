@@ -161,9 +161,7 @@ final class Branch {
     }
 
     int floor(long head, int near) {
-        if (count < NEAR
-                || (near > 0 && headAt(near) > head)
-                || (near + NEAR < count && headAt(near + NEAR) <= head)) {
+        if (count < NEAR || (near > 0 && headAt(near) > head) || (near + NEAR < count && headAt(near + NEAR) <= head)) {
             return search(head, 0, count);
         }
         return search(head, near, NEAR);

@@ -29,7 +29,6 @@ final class Cells {
     private static final int LEAST_SLAB_BYTES = 4 << 10;
     private static final int MOST_SLAB_BYTES = 4 * LARGEST_BYTES;
     private static final int LINE_BYTES = 64;
-    
 
     /** The cells of one size. */
     private static final class Size {

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  * for each leaf. The first leaf's fence is the table's prefix, and that leaf is never removed.
  */
 final class Index {
-    private static final int MOST_LEAVES_IN_BRANCH = 512;
+    // Few branches stay in the processor's cache. But each new leaf copies its branch, and hot rows come all the time.
+    private static final int MOST_LEAVES_IN_WHOLE_BRANCH = 4096;
+    private static final int MOST_LEAVES_IN_HOT_BRANCH = 256;
 
     final byte[] prefix;
 
@@ -77,7 +79,7 @@ final class Index {
             branch.setNumber(at.leafPlace(), stored[0]);
             return;
         }
-        Branch split = branch.count() + stored.length > MOST_LEAVES_IN_BRANCH
+        Branch split = branch.count() + stored.length > mostLeavesInBranch()
                 ? null
                 : branch.split(at.leafPlace(), fences, stored, prefix.length);
         root = root.with(at.branchPlace(), split == null ? rebuild(at, fences, stored) : List.of(split));
@@ -121,7 +123,7 @@ final class Index {
                 fences.add(fenceOf(branch.number(place), at.leaf));
             }
         }
-        int parts = Math.ceilDiv(all.length + 1, MOST_LEAVES_IN_BRANCH);
+        int parts = Math.ceilDiv(all.length + 1, mostLeavesInBranch());
         List<Branch> branches = new ArrayList<>();
         for (int part = 0; part < parts; part++) {
             int from = (int) ((long) all.length * part / parts);
@@ -129,6 +131,10 @@ final class Index {
             branches.add(Branch.of(fences.subList(from, to), all, from, prefix.length));
         }
         return branches;
+    }
+
+    private int mostLeavesInBranch() {
+        return whole ? MOST_LEAVES_IN_WHOLE_BRANCH : MOST_LEAVES_IN_HOT_BRANCH;
     }
 
     private byte[] fenceOf(int cell, Leaf leaf) {

@@ -1,9 +1,9 @@
 package dev.stillframe.core.store;
 
-import java.util.Arrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Reads keys a word at a time. */
 final class Keys {
@@ -14,7 +14,7 @@ final class Keys {
     /** A byte that hashes the end of a key, which is where neighbours differ. */
     static long tag(byte[] bytes, int offset, int length) {
         long end = length < Long.BYTES ? 0 : (long) LONG.get(bytes, offset + length - Long.BYTES);
-        return end * 0x9E3779B97F4A7C15L >>> (Long.SIZE - Byte.SIZE);
+        return (end * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - Byte.SIZE);
     }
 
     /** Whether some bytes of a key are those at an offset of an array, which has at least a word more. */

@@ -1,11 +1,12 @@
 package dev.stillframe.core.store;
 
-import java.util.Arrays;
-import java.nio.ByteOrder;
-import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.core.state.Entry;
+import dev.stillframe.core.wire.Encoder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
 /**
  * One thread's copy of a leaf: the rows from its fence up to the next leaf's, as they stand from its stamp on.
  *
@@ -220,7 +221,7 @@ final class Leaf {
     /** A bit for each byte of a word that is zero, and perhaps for some others. */
     private static int zeroBytes(long word) {
         long tops = (word - EACH_BYTE) & ~word & (EACH_BYTE << 7);
-        return (int) ((tops >>> 7) * 0x0102_0408_1020_4080L >>> 56);
+        return (int) (((tops >>> 7) * 0x0102_0408_1020_4080L) >>> 56);
     }
 
     private byte[] join(byte[] prefix, int ofFence, int from, int to) {

@@ -17,7 +17,6 @@ final class Packer {
     private final Encoder out = new Encoder(512);
     private final List<byte[]> fences = new ArrayList<>();
     private int[] starts = new int[4];
-    
 
     /**
      * @param skip the length of the table's prefix
@@ -91,7 +90,8 @@ final class Packer {
         // A later leaf's fence is the shortest key that is above the row before it and not above its own first.
         byte[] fence = first == 0
                 ? rows.key(RowList.FENCE)
-                : Arrays.copyOfRange(rows.bytes(), rows.keyStart(first), rows.keyStart(first) + rows.shared(first - 1, first) + 1);
+                : Arrays.copyOfRange(
+                        rows.bytes(), rows.keyStart(first), rows.keyStart(first) + rows.shared(first - 1, first) + 1);
         fences.add(fence);
         int stem = first == end ? skip : rows.sharedWith(end - 1, fence);
         out.raw(BLANK, 0, Leaf.HEADER_BYTES + Leaf.SLOT_BYTES * (end - first)).raw(fence, skip, fence.length - skip);

@@ -45,9 +45,9 @@ final class Prefetch {
     }
 
     void run() {
- if (count == 0) {
- return;
- }
+        if (count == 0) {
+            return;
+        }
         route();
         for (int i = 0; i < count; i++) {
             branches[i] = Objects.requireNonNull(roots[i]).branch(places[i]);

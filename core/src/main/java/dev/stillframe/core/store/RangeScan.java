@@ -22,7 +22,7 @@ final class RangeScan {
 
     private final Cells cells;
     private final Position at;
-    
+
     private List<Entry> found = List.of();
     private long bytesLeft;
 

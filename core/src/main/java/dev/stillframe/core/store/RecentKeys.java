@@ -1,6 +1,7 @@
 package dev.stillframe.core.store;
 
 import java.util.BitSet;
+
 /** What has lately happened to keys, by their hashes. A collision costs a fetch, never a wrong answer. */
 final class RecentKeys {
     private static final int STORE_BYTES_PER_SLOT = 4096;

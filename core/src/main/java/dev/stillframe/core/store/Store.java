@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Store {
     private static final int FULL_PERCENT = 92;
-    
+
     /** From here on a row is kept only at its second fetch, so that those read once do not push out the others. */
     private static final int CHOOSY_PERCENT = 88;
 

@@ -10,12 +10,16 @@ final class Tables {
 
     private final List<Table> all;
     private final @Nullable Table[] slots;
+    private final long[] ids;
 
     private Tables(List<Table> all) {
         this.all = all;
-        this.slots = new Table[4 * Integer.highestOneBit(all.size() | 1)];
+        this.slots = new Table[8 * Integer.highestOneBit(all.size() | 1)];
+        this.ids = new long[slots.length];
         for (Table table : all) {
-            slots[slotOf(table.id())] = table;
+            int slot = slotOf(table.id());
+            slots[slot] = table;
+            ids[slot] = table.id();
         }
     }
 
@@ -41,7 +45,7 @@ final class Tables {
     /** Ids are hashes already. */
     private int slotOf(long id) {
         int slot = (int) id & (slots.length - 1);
-        for (Table table = slots[slot]; table != null && table.id() != id; table = slots[slot]) {
+        while (ids[slot] != id && ids[slot] != Table.NONE) {
             slot = (slot + 1) & (slots.length - 1);
         }
         return slot;

@@ -1,15 +1,16 @@
 package dev.stillframe.core.store;
 
+import dev.stillframe.core.ledger.Range;
+import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.wire.Encoder;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Locale;
-import java.util.random.RandomGenerator;
-import dev.stillframe.core.ledger.Range;
 import java.util.Set;
 import java.util.SplittableRandom;
-import dev.stillframe.core.ledger.StateKeys;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
 /**
  * Counts the fetches of product and search pages when a store has room for a quarter of the rows, under several choices of
  * what to keep. The arguments are the number of products, and how many pages pass before other products become popular.
@@ -66,7 +67,8 @@ public final class ShareBenchmark {
         for (int page = 0; page < 2 * PAGES; page++) {
             fetches = page == PAGES ? 0 : fetches;
             long before = fetches;
-            int product = (int) ((catalogue.draw(random, true) + (Catalogue.mix(page / driftPages) >>> 1)) % catalogue.products);
+            int product = (int)
+                    ((catalogue.draw(random, true) + (Catalogue.mix(page / driftPages) >>> 1)) % catalogue.products);
             if (random.nextInt(100) < SEARCH_PERCENT) {
                 search(product % catalogue.terms());
             } else {
@@ -77,14 +79,21 @@ public final class ShareBenchmark {
             }
             waited += page >= PAGES && fetches > before ? 1 : 0;
         }
-        System.out.printf(Locale.ROOT, " %5.2f fetches a page, %3.0f%% of pages wait%n", (double) fetches / PAGES, 100.0 * waited / PAGES);
+        System.out.printf(
+                Locale.ROOT,
+                " %5.2f fetches a page, %3.0f%% of pages wait%n",
+                (double) fetches / PAGES,
+                100.0 * waited / PAGES);
     }
 
     private void search(int term) {
         Catalogue.Kind kind = Catalogue.Kind.BY_TERM;
         for (int shard = 0; shard < kind.shards; shard++) {
             byte[] from = Catalogue.key(kind, shard, term, out).toBytes();
-            fetches += cursor.scan(kind.group(shard), new Range(from, StateKeys.after(from), 10, false), 0, 1 << 20) == null ? 1 : 0;
+            fetches += cursor.scan(kind.group(shard), new Range(from, StateKeys.after(from), 10, false), 0, 1 << 20)
+                            == null
+                    ? 1
+                    : 0;
         }
         IntStream.range(0, SEARCH_ITEMS).forEach(item -> listing(term + item * catalogue.terms()));
     }

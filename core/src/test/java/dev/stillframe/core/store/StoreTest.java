@@ -23,8 +23,9 @@ class StoreTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void wholeTablesAnswerEveryLookupAndScanAtEveryFrameOfTheWindow(int seed) {
-        StoreModel model = new StoreModel(ROOMY_BYTES, 6000, seed);
-        model.block(3000, 0);
+        StoreModel model = new StoreModel(ROOMY_BYTES, seed == 3 ? 60_000 : 6000, seed);
+        // The largest has tables of several branches.
+        IntStream.range(0, seed == 3 ? 8 : 1).forEach(_ -> model.block(seed == 3 ? 30_000 : 3000, 0));
         model.fillAll();
         Cursor cursor = model.store.cursor();
         int first = model.height();
