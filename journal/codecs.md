@@ -59,3 +59,24 @@ The walk stops at 64 MiB of weight. Without that, 60 records that each hold the 
 A constructor such as `items = new ArrayList<>(items)` undoes the copy, and would put a mutable list into a row that
 readers share. The JVM lets nothing but the constructor set a record's fields, so the codec looks at what the
 constructor stored, and refuses a mutable collection.
+
+## Generated readers and writers
+
+Once a page ran in one place, the codecs were a fifth of it, and the choice above to share loops was worth testing again.
+`PageBenchmark` now uses Quillmarket's own shapes: 108 keys and rows, 171 values admitted, and 6.3 KB of JSON. These are the
+best of three JVMs with a node's flags, in µs. The machine was busy, and the worst of three is up to twice the best.
+
+| | Parse | Keys | Decode | Admit | JSON | First 40,000 pages, ms of CPU |
+|---|--:|--:|--:|--:|--:|--:|
+| Shared loops and Jackson's generator (`5b61dd7`) | 0.6 | 2.1 | 7.5 | 5.0 | 10.4 | 2,520 |
+| Generated readers, and JSON straight into bytes | 0.6 | 2.0 | 5.4 | 4.6 | 4.2 | 1,860 |
+| And lists admitted by their items' bounds | 0.7 | 2.3 | 6.2 | 3.2 | 4.5 | 1,920 |
+
+The last row changes only admitting, so its other columns show the noise.
+
+- **JSON** gained most. A record's names and commas are constants of its generated code, written eight bytes at a time, and text is
+  checked for escapes eight bytes at a time. `JsonOutputTest` holds the bytes to Jackson's.
+- **A wrong guess:** generated readers were expected to halve decoding, and gave a quarter. What is left is mostly allocating the
+  strings, boxes and records. The fear that more generated code would slow the warm-up was wrong too.
+- **A list** whose items pass as they are is no longer walked field by field. It keeps a bound in place of its exact weight and depth.
+- **Not built:** a parser of our own, and generated key encoders. In a reader's profile parsing is 1% and writing keys is 2.6%.
