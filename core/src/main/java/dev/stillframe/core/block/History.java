@@ -5,12 +5,17 @@ import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.wire.Encoder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The recent blocks that {@code stillframe log} can show, bounded in time and in bytes. */
 public final class History {
     private static final long KEPT_MICROS = 600_000_000;
+
+    private record Shown(Recorded block, Catalog catalog) {}
 
     private final Settings settings;
     private final Code code;
@@ -64,7 +69,8 @@ public final class History {
         return lastUpdateHeight;
     }
 
-    public byte[] toJsonLines(long fromHeight, long upToHeight, int maxBytes) {
+    /** Picks the blocks. Writing them runs the constructors of services' records, and any thread may do that. */
+    public Supplier<byte[]> jsonLines(long fromHeight, long upToHeight, int maxBytes) {
         ArrayDeque<Recorded> wanted = new ArrayDeque<>();
         for (Iterator<Recorded> back = blocks.descendingIterator(); back.hasNext(); ) {
             Recorded block = back.next();
@@ -73,16 +79,27 @@ public final class History {
             }
             wanted.addFirst(block);
         }
-        Encoder lines = new Encoder();
+        List<Shown> shown = new ArrayList<>();
+        long shownBytes = 0;
         for (Recorded block : wanted) {
-            if (block.height() > upToHeight || lines.size() >= maxBytes) {
+            if (block.height() > upToHeight || shownBytes >= maxBytes) {
                 break;
             }
             Catalog catalog = block.hasUpdates() ? code.of(block.deployment()) : Catalog.EMPTY;
             if (catalog == null) {
                 break;
             }
-            lines.raw(block.toJson(catalog, settings.limits())).u8('\n');
+            shown.add(new Shown(block, catalog));
+            shownBytes += block.bytes();
+        }
+        return () -> write(shown, maxBytes);
+    }
+
+    private byte[] write(List<Shown> blocks, int maxBytes) {
+        Encoder lines = new Encoder();
+        for (int i = 0; i < blocks.size() && lines.size() < maxBytes; i++) {
+            lines.raw(blocks.get(i).block().toJson(blocks.get(i).catalog(), settings.limits()))
+                    .u8('\n');
         }
         return lines.toBytes();
     }

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node, with a vote or without. A single thread calls every method, and callbacks run on that thread, perhaps before a call returns. */
@@ -313,10 +314,19 @@ public final class Replica {
      * them.
      */
     public byte[] log(long fromHeight, int maxBytes) {
+        return logPage(fromHeight, maxBytes).get();
+    }
+
+    /** The same, written on a worker, since that runs services' constructors. */
+    public void log(long fromHeight, int maxBytes, Consumer<byte[]> done) {
+        node.host().proofWorker().submit(logPage(fromHeight, maxBytes)::get, done);
+    }
+
+    private Supplier<byte[]> logPage(long fromHeight, int maxBytes) {
         return voter().replication
                 .applier
                 .history()
-                .toJsonLines(fromHeight, voter().ledger.certified().height(), maxBytes);
+                .jsonLines(fromHeight, voter().ledger.certified().height(), maxBytes);
     }
 
     /** Its place in its group. Unlike {@link #status}, this starts nothing, not even the loading of an application. */

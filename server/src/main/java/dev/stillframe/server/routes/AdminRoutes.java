@@ -90,8 +90,8 @@ public final class AdminRoutes {
         long from = parameter(head, "from", 0, Long.MAX_VALUE);
         return get(
                 head,
-                (_, done) -> replica.run(
-                        it -> done.accept(new Reply(200, "application/x-ndjson", it.log(from, LOG_PAGE_BYTES)))));
+                (_, done) -> replica.run(it -> it.log(
+                        from, LOG_PAGE_BYTES, lines -> done.accept(new Reply(200, "application/x-ndjson", lines)))));
     }
 
     private Route deploy(HttpRequest head) {
