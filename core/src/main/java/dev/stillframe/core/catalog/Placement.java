@@ -3,6 +3,8 @@ package dev.stillframe.core.catalog;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.sandbox.ThreadCount;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,9 @@ public final class Placement {
     /** By shard. The placements of one release share these. */
     private final Map<String, ThreadCount> calls;
 
-    private final IdentityHashMap<ServiceType, List<Shard>> shards = new IdentityHashMap<>();
+    
+/** By {@link ServiceType#firstSlot}, since every call looks here. */
+private final List<List<Shard>> shards = new ArrayList<>();
 
     public Placement(Release release, Program program, int groups) {
         this(release, program, groups, Homes.NONE, new ConcurrentHashMap<>());
@@ -34,8 +38,8 @@ public final class Placement {
         this.homes = homes;
         this.calls = calls;
         for (ServiceType service : program.services()) {
-            shards.put(
-                    service,
+            shards.addAll(Collections.nCopies(service.firstSlot() - shards.size(), List.of()));
+shards.add(
                     IntStream.range(0, homes.countOf(service).shards())
                             .mapToObj(index -> new Shard(this, service, index, groups, homes))
                             .toList());
@@ -56,7 +60,7 @@ public final class Placement {
     }
 
     public List<Shard> shardsOf(ServiceType service) {
-        return Objects.requireNonNull(shards.get(service));
+        return shards.get(service.firstSlot());
     }
 
     public Stream<Shard> shards() {

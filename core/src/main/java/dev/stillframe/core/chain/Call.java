@@ -145,8 +145,14 @@ final class Call implements Pending<Object>, Awaited {
         if (extras.gate() != null && !hasMovedHere()) {
             chain.await();
             extras.gate().pass(group(), chain::arrived, chain::abort);
-        } else if (chain.isRunning()) {
+        return;
+        }
+        // A call that is traced or learnt from has notes, and must be seen to read its rows.
+        Call earlier = notes == null ? chain.repeats.earlier(invocation) : null;
+        if (earlier == null && chain.isRunning()) {
             new ReadRun(this).run();
+        } else if (earlier != null && chain.charge(this, 0, earlier.steps, earlier.bytes)) {
+            finish(earlier.value, null);
         }
     }
 

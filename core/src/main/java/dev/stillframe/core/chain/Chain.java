@@ -56,6 +56,7 @@ public final class Chain {
     final Extras extras;
     final Lookups lookups;
     final TouchedGroups groups;
+final Repeats repeats = new Repeats();
 
     private final Opening opening;
     private final Runnable wake;
@@ -141,6 +142,7 @@ public final class Chain {
         root = null;
         logged.clear();
         lookups.clear();
+repeats.clear();
         memory.release();
     }
 
@@ -234,6 +236,7 @@ public final class Chain {
         refusal = null;
         logged.clear();
         groups.clear();
+repeats.clear();
         lookups.forgetReadings();
     }
 
@@ -265,8 +268,7 @@ public final class Chain {
     Call call(@Nullable Call caller, Invocation asked) {
         Call call;
         try {
-            call = groups.enter(asked.shard().group()).runs(asked.shard())
-                    ? new Call(this, caller, asked)
+            call = groups.runs(asked.shard()) ? new Call(this, caller, asked)
                     : translate(caller, asked);
         } catch (Refusal e) {
             refuse(e.failure());
@@ -275,7 +277,7 @@ public final class Chain {
         Limits limits = chains.limits;
         if (Paths.closesCycle(call)) {
             refuse(Paths.cycle(call));
-        } else if (call.depth > limits.get(Limit.CALL_DEPTH)) {
+        } else if (call.depth > chains.mostDepth) {
             refuse(new Failure(
                     Code.TOO_DEEP,
                     "the path has too many calls (" + limits.describe(Limit.CALL_DEPTH) + "): "

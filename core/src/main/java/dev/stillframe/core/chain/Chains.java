@@ -14,7 +14,9 @@ import java.util.function.LongSupplier;
 public final class Chains {
     final Settings settings;
     final Limits limits;
-    final Source source;
+    final long mostDepth;
+final long mostValueBytes;
+final Source source;
     final Footprint footprint;
     final Counters counters;
     final LongSupplier clock;
@@ -38,12 +40,14 @@ public final class Chains {
             ServiceLog log) {
         this.settings = settings;
         this.limits = settings.limits();
-        this.source = source;
+        this.mostDepth = limits.get(Limit.CALL_DEPTH);
+this.mostValueBytes = limits.get(Limit.VALUE_BYTES);
+this.source = source;
         this.footprint = footprint;
         this.counters = counters;
         this.clock = clock;
         this.log = log;
-        this.allowances = new Allowance[Math.toIntExact(limits.get(Limit.CALL_DEPTH)) + 1];
+        this.allowances = new Allowance[Math.toIntExact(mostDepth) + 1];
         Arrays.setAll(allowances, _ -> new Allowance(0, 0));
     }
 

@@ -18,6 +18,7 @@ import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.prefetch.Lesson;
 import dev.stillframe.core.run.Budget;
+import dev.stillframe.core.run.Logged;
 import dev.stillframe.core.run.Run;
 import dev.stillframe.core.run.Tables;
 import dev.stillframe.core.state.Entry;
@@ -53,7 +54,8 @@ final class ReadRun extends Run implements Read {
     private boolean gathering;
 
     private @Nullable Call firstGathered;
-    private int rows;
+    private boolean knowsCaller;
+private int rows;
     private long rowBytes;
     private long rowHeapBytes;
 
@@ -94,10 +96,14 @@ final class ReadRun extends Run implements Read {
             chain.log(takeLog());
             chain.refuse(Budget.over(exceeded, chain.chains.limits, path()));
         } else if (thrown != null || result != ServiceMethod.HALTED) {
-            chain.log(takeLog());
+            Logged logged = takeLog();
+            chain.log(logged);
             if (chain.charge(call, 0, used, allocated + rowBytes) && hold(allocated, true)) {
                 chain.lookups.count(call, rows);
                 call.finish(thrown == null ? result : null, thrown);
+                if (thrown == null && call.firstCallee == null && !knowsCaller && logged.lines().isEmpty()) {
+                    chain.repeats.remember(call);
+                }
             }
         } else if (hold(allocated, false) && moveTo != Topology.NO_GROUP) {
             Moves.move(call, moveTo);
@@ -137,7 +143,7 @@ final class ReadRun extends Run implements Read {
         }
         return row == Source.NO_ROW
                 ? Optional.empty()
-                : cast(Optional.ofNullable(type.value().fromBytes(row.buffer(), row.position(), length)));
+                : cast(Optional.ofNullable(type.value().read(row)));
     }
 
     @Override
@@ -217,7 +223,8 @@ final class ReadRun extends Run implements Read {
 
     @Override
     public Caller caller() {
-        return Paths.callerOf(call);
+        knowsCaller = true;
+return Paths.callerOf(call);
     }
 
     @Override
@@ -289,6 +296,6 @@ final class ReadRun extends Run implements Read {
     }
 
     private long mostValueBytes() {
-        return chain.chains.limits.get(Limit.VALUE_BYTES);
+        return chain.chains.mostValueBytes;
     }
 }

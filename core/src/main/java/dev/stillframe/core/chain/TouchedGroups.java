@@ -3,6 +3,8 @@ package dev.stillframe.core.chain;
 import dev.stillframe.core.call.Heights;
 import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Deployment;
+import dev.stillframe.core.catalog.Placement;
+import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,14 +25,18 @@ final class TouchedGroups {
     /** By group, the code on which its calls run. Null for a group that has not been entered. */
     private @Nullable Catalog[] catalogs;
 
-    private Heights heights;
+    /** By group, the release of the last call that was found to run there. */
+private @Nullable Placement[] running;
+
+private Heights heights;
     private final List<Integer> guessed = new ArrayList<>(0);
     private boolean callsAway;
 
     TouchedGroups(Chain chain) {
         this.chain = chain;
         this.catalogs = new Catalog[chain.chains.settings.topology().groups()];
-        this.heights = new Heights(catalogs.length);
+        this.running = new Placement[catalogs.length];
+this.heights = new Heights(catalogs.length);
     }
 
     /** The code that a group runs, or a guess of it. */
@@ -39,9 +45,21 @@ final class TouchedGroups {
         return known != null ? known : enterFirst(group);
     }
 
+    /** Enters a shard's group, and returns whether that runs this very shard, as far as is known. */
+    boolean runs(Shard shard) {
+        int group = shard.group();
+        if (group < running.length && running[group] == shard.placement()) {
+            return true;
+        }
+        boolean runs = enter(group).runs(shard);
+        running[group] = runs ? shard.placement() : null;
+        return runs;
+    }
+
     private Catalog enterFirst(int group) {
         if (group >= catalogs.length) {
             catalogs = Arrays.copyOf(catalogs, group + 1);
+running = Arrays.copyOf(running, group + 1);
         }
         Catalog catalog = confirmed(group);
         if (catalog == null) {
@@ -72,6 +90,7 @@ final class TouchedGroups {
 
     void clear() {
         Arrays.fill(catalogs, null);
+Arrays.fill(running, null);
         heights = new Heights(catalogs.length);
         guessed.clear();
     }

@@ -220,8 +220,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A path may be one call too deep",
                     "chain/Chain.java",
-                    "call.depth > limits.get",
-                    "call.depth - 1 > limits.get"),
+                    "call.depth > chains",
+                    "call.depth - 1 > chains"),
             new PlantedBug(
                     "A read ignores its token", "frame/Frames.java", "new Choice(this, token,", "new Choice(this, 0,"),
             new PlantedBug(

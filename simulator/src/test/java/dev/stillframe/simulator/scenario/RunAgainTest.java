@@ -71,6 +71,17 @@ class RunAgainTest {
                     return cx.call(Back::growing, 0).n() + cx.call(Back::row, key) + cx.call(Back::row, key + 2);
                 }
 
+                @Exposed public static int nag(Read cx, Ask ask) {
+                    for (int i = 0; i < 40; i++) {
+                        cx.call(Back::toil, ask.key());
+                    }
+                    return burn(ask.rounds());
+                }
+
+                @Exposed public static String who(Read cx) {
+                    return cx.call(Back::who, 0) + " " + cx.call(Back::indirect, 0);
+                }
+
                 @Exposed public static int walk(Read cx, int hops) {
                     int key = 1_000;
                     for (int hop = 0; hop < hops; hop++) {
@@ -98,6 +109,12 @@ class RunAgainTest {
 
                 public static int next(Read cx, int key) { return cx.get(LINKS, key).get(); }
 
+                public static int toil(Read cx, int key) { return row(cx, key) + Front.burn(100); }
+
+                public static String who(Read cx, int unused) { return "" + cx.caller(); }
+
+                public static String indirect(Read cx, int unused) { return cx.call(Back::who, 0); }
+
                 public static int take(Read cx, Lazy keys) { return keys.items().size(); }
 
                 public static Lazy lazy(Read cx, int unused) { return new Lazy(Set.of(3)); }
@@ -120,21 +137,29 @@ class RunAgainTest {
     void stepsRunOutAtTheSamePoint() {
         stage.repeat(READER, "front.steps", ask(0, 0), "3");
         long fetched = stage.count(Counter.ROWS_FETCHED);
-        int fits = 0;
-        for (int over = 1 << 19; over - fits > 1; ) {
-            int middle = (fits + over) / 2;
-            if (stage.read(READER, "front.steps", ask(0, middle)).code().equals("ok")) {
-                fits = middle;
-            } else {
-                over = middle;
-            }
-        }
+        int fits = mostThatFits("front.steps", false);
         assertThat(stage.count(Counter.ROWS_FETCHED)).isEqualTo(fetched);
 
         assertThat(stage.read(READER, "front.steps", ask(1, fits)).outcome()).isEqualTo("3");
         assertThat(stage.read(READER, "front.steps", ask(1, fits + 1)).outcome())
                 .isEqualTo("over_budget");
         assertThat(stage.count(Counter.ROWS_FETCHED)).isGreaterThan(fetched);
+    }
+
+    @Test
+    void aRepeatedCallIsChargedAsIfItHadRun() {
+        stage.repeat(READER, "front.nag", ask(0, 0), "0");
+        long rows = stage.count(Counter.ROWS_READ);
+
+        assertThat(stage.read(READER, "front.nag", ask(0, 0)).body().get("sub_reads").asInt()).isEqualTo(41);
+
+        assertThat(stage.count(Counter.ROWS_READ) - rows).isOne();
+        assertThat(mostThatFits("front.nag", false)).isEqualTo(mostThatFits("front.nag", true));
+    }
+
+    @Test
+    void aCallThatAsksWhoCalledIsNeverTakenForARepeat() {
+        stage.repeat(READER, "front.who", "{}", "'Inside[service=front] Inside[service=back]'");
     }
 
     @ParameterizedTest
@@ -189,6 +214,20 @@ class RunAgainTest {
         assertThat(walk.body().get("sub_reads").asInt()).isEqualTo(5_001);
         assertThat(stage.count(Counter.CALLS_MOVED)).isOne();
         assertThat(stage.count(Counter.ROWS_FETCHED)).isLessThan(20);
+    }
+
+    /** By bisection. A read that is traced runs every call. */
+    private int mostThatFits(String call, boolean traced) {
+        int fits = 0;
+        for (int over = 1 << 19; over - fits > 1; ) {
+            int middle = (fits + over) / 2;
+            if (stage.read(READER, call, ask(0, middle), Consistency.FRAME, false, traced).code().equals("ok")) {
+                fits = middle;
+            } else {
+                over = middle;
+            }
+        }
+        return fits;
     }
 
     private static String ask(int key, int rounds) {
