@@ -5,10 +5,8 @@ import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.sandbox.ThreadCount;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,9 +21,8 @@ public final class Placement {
     /** By shard. The placements of one release share these. */
     private final Map<String, ThreadCount> calls;
 
-    
-/** By {@link ServiceType#firstSlot}, since every call looks here. */
-private final List<List<Shard>> shards = new ArrayList<>();
+    /** By {@link ServiceType#firstSlot}, since every call looks here. */
+    private final List<List<Shard>> shards = new ArrayList<>();
 
     public Placement(Release release, Program program, int groups) {
         this(release, program, groups, Homes.NONE, new ConcurrentHashMap<>());
@@ -39,10 +36,9 @@ private final List<List<Shard>> shards = new ArrayList<>();
         this.calls = calls;
         for (ServiceType service : program.services()) {
             shards.addAll(Collections.nCopies(service.firstSlot() - shards.size(), List.of()));
-shards.add(
-                    IntStream.range(0, homes.countOf(service).shards())
-                            .mapToObj(index -> new Shard(this, service, index, groups, homes))
-                            .toList());
+            shards.add(IntStream.range(0, homes.countOf(service).shards())
+                    .mapToObj(index -> new Shard(this, service, index, groups, homes))
+                    .toList());
         }
     }
 

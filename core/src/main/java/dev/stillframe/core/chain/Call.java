@@ -145,7 +145,7 @@ final class Call implements Pending<Object>, Awaited {
         if (extras.gate() != null && !hasMovedHere()) {
             chain.await();
             extras.gate().pass(group(), chain::arrived, chain::abort);
-        return;
+            return;
         }
         // A call that is traced or learnt from has notes, and must be seen to read its rows.
         Call earlier = notes == null ? chain.repeats.earlier(invocation) : null;

@@ -56,7 +56,7 @@ public final class Chain {
     final Extras extras;
     final Lookups lookups;
     final TouchedGroups groups;
-final Repeats repeats = new Repeats();
+    final Repeats repeats = new Repeats();
 
     private final Opening opening;
     private final Runnable wake;
@@ -142,7 +142,7 @@ final Repeats repeats = new Repeats();
         root = null;
         logged.clear();
         lookups.clear();
-repeats.clear();
+        repeats.clear();
         memory.release();
     }
 
@@ -236,7 +236,7 @@ repeats.clear();
         refusal = null;
         logged.clear();
         groups.clear();
-repeats.clear();
+        repeats.clear();
         lookups.forgetReadings();
     }
 
@@ -268,8 +268,7 @@ repeats.clear();
     Call call(@Nullable Call caller, Invocation asked) {
         Call call;
         try {
-            call = groups.runs(asked.shard()) ? new Call(this, caller, asked)
-                    : translate(caller, asked);
+            call = groups.runs(asked.shard()) ? new Call(this, caller, asked) : translate(caller, asked);
         } catch (Refusal e) {
             refuse(e.failure());
             return null;

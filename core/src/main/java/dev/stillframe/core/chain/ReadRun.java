@@ -55,7 +55,7 @@ final class ReadRun extends Run implements Read {
 
     private @Nullable Call firstGathered;
     private boolean knowsCaller;
-private int rows;
+    private int rows;
     private long rowBytes;
     private long rowHeapBytes;
 
@@ -101,7 +101,10 @@ private int rows;
             if (chain.charge(call, 0, used, allocated + rowBytes) && hold(allocated, true)) {
                 chain.lookups.count(call, rows);
                 call.finish(thrown == null ? result : null, thrown);
-                if (thrown == null && call.firstCallee == null && !knowsCaller && logged.lines().isEmpty()) {
+                if (thrown == null
+                        && call.firstCallee == null
+                        && !knowsCaller
+                        && logged.lines().isEmpty()) {
                     chain.repeats.remember(call);
                 }
             }
@@ -224,7 +227,7 @@ private int rows;
     @Override
     public Caller caller() {
         knowsCaller = true;
-return Paths.callerOf(call);
+        return Paths.callerOf(call);
     }
 
     @Override

@@ -26,9 +26,9 @@ final class TouchedGroups {
     private @Nullable Catalog[] catalogs;
 
     /** By group, the release of the last call that was found to run there. */
-private @Nullable Placement[] running;
+    private @Nullable Placement[] running;
 
-private Heights heights;
+    private Heights heights;
     private final List<Integer> guessed = new ArrayList<>(0);
     private boolean callsAway;
 
@@ -36,7 +36,7 @@ private Heights heights;
         this.chain = chain;
         this.catalogs = new Catalog[chain.chains.settings.topology().groups()];
         this.running = new Placement[catalogs.length];
-this.heights = new Heights(catalogs.length);
+        this.heights = new Heights(catalogs.length);
     }
 
     /** The code that a group runs, or a guess of it. */
@@ -59,7 +59,7 @@ this.heights = new Heights(catalogs.length);
     private Catalog enterFirst(int group) {
         if (group >= catalogs.length) {
             catalogs = Arrays.copyOf(catalogs, group + 1);
-running = Arrays.copyOf(running, group + 1);
+            running = Arrays.copyOf(running, group + 1);
         }
         Catalog catalog = confirmed(group);
         if (catalog == null) {
@@ -90,7 +90,7 @@ running = Arrays.copyOf(running, group + 1);
 
     void clear() {
         Arrays.fill(catalogs, null);
-Arrays.fill(running, null);
+        Arrays.fill(running, null);
         heights = new Heights(catalogs.length);
         guessed.clear();
     }

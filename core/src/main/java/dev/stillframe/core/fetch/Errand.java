@@ -27,6 +27,7 @@ public final class Errand {
     final boolean awaitsFeed;
 
     // Its tries, once it is under way.
+    long round;
     long id;
     int replica;
     int tries;

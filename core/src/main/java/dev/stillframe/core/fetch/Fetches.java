@@ -26,6 +26,7 @@ public final class Fetches {
     private final @Nullable OwnRows own;
     private final SteadyReplica.RoundTrip everywhere = new SteadyReplica.RoundTrip(256);
     private final AtomicReferenceArray<Upstream> upstreams;
+    private final Rounds rounds;
     private final BitSet active = new BitSet();
 
     /** Like the errands under way, these are bounded by the reads that the lanes have admitted. */
@@ -39,6 +40,7 @@ public final class Fetches {
         this.store = store;
         this.cursor = store.cursor();
         this.own = own;
+        this.rounds = new Rounds(node.timers());
         this.upstreams = new AtomicReferenceArray<>(node.settings().groupRoom());
     }
 
@@ -63,6 +65,7 @@ public final class Fetches {
                         served.values().get(i),
                         errand.frame);
             }
+            rounds.answered(errand);
             errand.end(served);
         }
     }
@@ -83,6 +86,10 @@ public final class Fetches {
     public void turn() {
         if (!held.isEmpty()) {
             held.removeIf(this::release);
+        }
+        for (Errand errand : rounds.take()) {
+            upstream(errand.group).start(errand);
+            active.set(errand.group);
         }
         for (int group = active.nextSetBit(0); group >= 0; group = active.nextSetBit(group + 1)) {
             active.set(group, upstream(group).turn());
@@ -124,6 +131,7 @@ public final class Fetches {
 
     public int count() {
         return held.size()
+                + rounds.count()
                 + active.stream().map(group -> upstream(group).count()).sum();
     }
 
@@ -149,8 +157,7 @@ public final class Fetches {
                 .add(
                         Counter.ROWS_FETCHED,
                         errand.rows().size() + errand.ranges().size());
-        upstream(errand.group).start(errand);
-        active.set(errand.group);
+        rounds.add(errand);
     }
 
     private Upstream upstream(int group) {

@@ -45,7 +45,7 @@ public final class Reads {
     private static final int MOST_CREDIT = 256 * OFFER_COST;
 
     /** With this many reads open while some wait for rows, batching their fetches is worth a moment's delay. */
-    private static final int CROWD = 6;
+    private static final int CROWD = 16;
 
     private record Loading(byte @Nullable [] deployment, long deadlineAt, Runnable loaded) {}
 

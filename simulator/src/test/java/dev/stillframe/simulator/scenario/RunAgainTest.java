@@ -151,7 +151,11 @@ class RunAgainTest {
         stage.repeat(READER, "front.nag", ask(0, 0), "0");
         long rows = stage.count(Counter.ROWS_READ);
 
-        assertThat(stage.read(READER, "front.nag", ask(0, 0)).body().get("sub_reads").asInt()).isEqualTo(41);
+        assertThat(stage.read(READER, "front.nag", ask(0, 0))
+                        .body()
+                        .get("sub_reads")
+                        .asInt())
+                .isEqualTo(41);
 
         assertThat(stage.count(Counter.ROWS_READ) - rows).isOne();
         assertThat(mostThatFits("front.nag", false)).isEqualTo(mostThatFits("front.nag", true));
@@ -221,7 +225,9 @@ class RunAgainTest {
         int fits = 0;
         for (int over = 1 << 19; over - fits > 1; ) {
             int middle = (fits + over) / 2;
-            if (stage.read(READER, call, ask(0, middle), Consistency.FRAME, false, traced).code().equals("ok")) {
+            if (stage.read(READER, call, ask(0, middle), Consistency.FRAME, false, traced)
+                    .code()
+                    .equals("ok")) {
                 fits = middle;
             } else {
                 over = middle;
