@@ -1,5 +1,5 @@
 /**
- * Runs a read's whole tree of calls on one node, at one frame. Rows come to the calls from a {@link
- * dev.stillframe.core.chain.Source}, and only a call that needs a great many of them goes to its rows instead.
+ * Runs a read's whole tree of calls on one thread, at one frame. Start at {@link dev.stillframe.core.chain.Chain}. Rows come
+ * to the calls from a {@link dev.stillframe.core.chain.Source}, and only a call that needs a great many goes to its rows.
  */
 package dev.stillframe.core.chain;

@@ -1,2 +1,2 @@
-/** Brings other groups' rows to this node's chains, and serves this group's rows to other nodes. */
+/** Gets the rows that a node's store lacks from their groups, and serves its own group's rows to other nodes. */
 package dev.stillframe.core.fetch;

@@ -1,2 +1,5 @@
-/** Takes clients' reads: picks each one's frame and runs its chain here, or relays it if this replica trails. */
+/**
+ * Takes reads, and decides where each runs. A {@link dev.stillframe.core.read.Lane} is one thread's side, and {@link
+ * dev.stillframe.core.read.Reads} the replica's: it relays work to other nodes, and gives lanes what other nodes relay.
+ */
 package dev.stillframe.core.read;
