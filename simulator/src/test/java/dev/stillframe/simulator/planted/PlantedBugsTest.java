@@ -210,8 +210,7 @@ class PlantedBugsTest {
             new PlantedBug(
                     "An update's reads are not checked for order",
                     "propose/Trial.java",
-                    "return verdict == Verdict.STAND;",
-                    "return verdict != Verdict.RUN;"),
+                    "leading.frames().orders(at.frame(), groups)", "Verdict.STAND"),
             new PlantedBug(
                     "A jump of the wall clock is no sign of a suspension",
                     "frame/Frames.java",
