@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
  * the reply is then in <em>doubt</em> with that group, which the next {@link Word} says.
  */
 public final class Hold {
+    private static final int MOST_STRAGGLERS = 4;
+
     /** A stamp of this group, and when it was seen certified. */
     private record Certified(long stamp, long atMicros) {}
 
@@ -111,9 +113,8 @@ public final class Hold {
     /** What this leader would say now. */
     Word draft(long number) {
         List<Integer> groups = node.topology().groupNumbers();
-        long heard = groups.size() == 1 ? ownSeal : 0;
+        long heard = commonSeal(groups);
         for (int group : groups) {
-            heard = group == node.group() ? heard : Math.clamp(table.sealed(group), heard, ownSeal);
             // A doubt that the group has sealed past is behind every frame in use, and needs no entry of its own.
             doubt = doubts[group] <= table.sealed(group) ? Math.max(doubt, doubts[group]) : doubt;
         }
@@ -124,6 +125,16 @@ public final class Hold {
             }
         }
         return new Word(ownSeal, number, knownGroups, heard, doubt, List.copyOf(exceptions));
+    }
+
+    /** The seal that a word claims of most groups. It leaves out the silent, and only a few more, so that words stay short. */
+    private long commonSeal(List<Integer> groups) {
+        long[] seals = groups.stream()
+                .filter(group -> group != node.group() && !silent.get(group))
+                .mapToLong(table::sealed)
+                .sorted()
+                .toArray();
+        return seals.length == 0 ? ownSeal : Math.min(ownSeal, seals[Math.min(MOST_STRAGGLERS, seals.length - 1)]);
     }
 
     private long heldMicros(long stamp) {

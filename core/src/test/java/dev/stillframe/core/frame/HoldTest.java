@@ -100,6 +100,15 @@ class HoldTest {
     }
 
     @Test
+    void aWordNamesEachGroupWhenAllAreSilent() {
+        runUntil(11_000, 0, 1, 2);
+        runUntil(12_000, 0);
+
+        assertThat(hold.draft(1).leastHeard(0)).isEqualTo(11_000_000);
+        assertThat(hold.draft(2).heardOf(1)).isEqualTo(11_000_000);
+    }
+
+    @Test
     void aDoubtOutlastsTheSilence() {
         runUntil(12_000, 0, 1);
         release(11_900);

@@ -210,7 +210,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "An update's reads are not checked for order",
                     "propose/Trial.java",
-                    "leading.frames().orders(at.frame(), groups)", "Verdict.STAND"),
+                    "leading.frames().orders(at.frame(), groups)",
+                    "Verdict.STAND"),
             new PlantedBug(
                     "A jump of the wall clock is no sign of a suspension",
                     "frame/Frames.java",
