@@ -28,6 +28,8 @@ public final class Catalogs {
     private static final Logger LOG = LoggerFactory.getLogger(Catalogs.class);
     private static final int SPARE_HEAP_PERCENT = 5;
     private static final int MOST_CATALOGS = 64;
+    /** Equals no deployment's row. */
+    private static final byte[] NO_ROW = {};
 
     /** The newest rows that a node has, of its own group or of one that it follows. */
     @FunctionalInterface
@@ -170,6 +172,10 @@ public final class Catalogs {
         catalogs.values()
                 .removeIf(catalog ->
                         !catalog.placements().stream().map(Placement::release).allMatch(loaded::has));
+        if (ifLoaded(lastRow) == null) {
+            // Otherwise a lane would be told for ever that code is loaded, and never find it.
+            lastRow = NO_ROW;
+        }
         node.memory().codeTakes(loadedBytes());
     }
 }
