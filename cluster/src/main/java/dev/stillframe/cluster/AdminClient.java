@@ -208,6 +208,11 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
+    /** Has a node give a new group the applications that its own group runs. */
+    void equip(int node, int group) {
+        succeed(node, request(node, "/v1/admin/equip?group=" + group).POST(BodyPublishers.noBody()), DEPLOY_TIMEOUT);
+    }
+
     /** What a new group starts with. */
     byte[] founding(int node) {
         return succeed(node, request(node, "/v1/admin/founding"), DEPLOY_TIMEOUT);

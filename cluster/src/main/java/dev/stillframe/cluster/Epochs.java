@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a running cluster from one epoch to the next. The cluster file is written first and says what is under way, and
@@ -121,32 +122,60 @@ final class Epochs implements AutoCloseable {
     }
 
     /**
-     * Puts the file's epoch into effect. New nodes run before anyone counts on them, and a new group is ready, since
-     * from then on the replies of every group wait for its seals.
+     * Puts the file's epoch into effect. A reader runs before reads are sent to it, and a group is ready before the replies
+     * of all the others wait for its seals. Nobody counts on a new replica of an old group, so that may start later.
      */
     void carryOut() {
         List<Member> joining = moving(true);
+        List<Integer> newGroups = topology().groupNumbers().stream()
+                .filter(group -> joining.containsAll(config().membersOf(group)))
+                .toList();
         if (!joining.isEmpty()) {
-            watch.progress()
-                    .accept("new: "
-                            + Watch.some(joining.stream()
-                                    .map(member -> member.id() + " on " + member.host())
-                                    .toList())
-                            + ". `stillframe dev` starts them itself. Otherwise copy cluster.toml and each one's folder to its"
-                            + " host, and run `stillframe node` there");
-            awaitAll("new nodes to start", joining, node -> !node.isDown());
-            List<Integer> newGroups = topology().groupNumbers().stream()
-                    .filter(group -> joining.containsAll(config().membersOf(group)))
+            List<String> names = joining.stream()
+                    .map(member -> member.id() + " on " + member.host())
                     .toList();
-            awaitAll(
-                    "new groups to be ready",
-                    newGroups.stream()
-                            .flatMap(group -> config().membersOf(group).stream())
-                            .toList(),
-                    NodeStatus::isReady);
+            watch.progress()
+                    .accept("new: " + Watch.some(names) + ". `stillframe dev` starts them itself. Otherwise copy"
+                            + " cluster.toml and each one's folder to its host, and run `stillframe node` there");
         }
+        awaitAll(
+                "new nodes to start",
+                joining.stream()
+                        .filter(member -> !topology().isVoter(member.node()))
+                        .toList(),
+                node -> !node.isDown());
+        awaitAll(
+                "new nodes to start",
+                newGroups.stream()
+                        .flatMap(group -> config().membersOf(group).stream())
+                        .toList(),
+                NodeStatus::isReady);
         announce();
+        watch.await(
+                "the applications to reach",
+                () -> newGroups.stream()
+                        .filter(group -> !equip(group))
+                        .map(Topology::groupName)
+                        .toList());
         awaitAll("new nodes to be ready", joining, NodeStatus::isReady);
+    }
+
+    /** A deployment since its folders were written has left a new group out. Returns whether it runs what the first does. */
+    private boolean equip(int group) {
+        NodeStatus source = leaderOf(topology().groupNumbers().getFirst());
+        NodeStatus target = leaderOf(group);
+        if (source == null || target == null || source.epoch() < topology().epoch()) {
+            return false;
+        }
+        boolean alike = source.json().path("applications").equals(target.json().path("applications"));
+        if (!alike) {
+            admin.equip(source.member().node(), group);
+        }
+        return alike;
+    }
+
+    private @Nullable NodeStatus leaderOf(int group) {
+        return admin.leader(group).map(leader -> admin.status(leader.node())).orElse(null);
     }
 
     /** A node that is not told hears of it from the first peer that it meets. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a cluster on this machine, with one {@code stillframe node} process for each node. Thread-safe. */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(15);
-    private static final Duration START_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration START_PATIENCE = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final int LOG_TAIL_BYTES = 2_000;
     private static final int SMALLEST_CROWD = 32;
@@ -147,16 +147,23 @@ public final class LocalCluster implements AutoCloseable {
                 kill(member.node());
             }
             start(member.node());
-            awaitListening(member);
+            awaitStart(
+                    member.node(),
+                    before.topology().hasGroup(now.config().topology().groupOf(member.node())));
         }
         seatCrowd();
         return added;
     }
 
-    /** A JVM's start takes a core or two, and many at once would take those of the nodes that serve. */
-    private void awaitListening(Member member) {
+    /**
+     * A JVM's start takes a core or two, and so does copying a group's state. Many at once would take those of the nodes
+     * that serve.
+     */
+    private void awaitStart(int node, boolean copiesState) {
         long deadline = System.nanoTime() + START_PATIENCE.toNanos();
-        while (isRunning(member.node()) && admin.status(member.node()).isDown() && System.nanoTime() - deadline < 0) {
+        while (isRunning(node)
+                && (copiesState ? !admin.isReady(node) : admin.status(node).isDown())
+                && System.nanoTime() - deadline < 0) {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
     }

@@ -240,6 +240,11 @@ public final class SimulatedCluster {
         return awaitResponse(done -> submitDeployment(node, jar, spread, done));
     }
 
+    /** Begins to give a new group the applications of a node's own, without waiting. */
+    public void submitEquipment(int node, int group, Consumer<Response> done) {
+        connect(node, (replica, reply) -> replica.equip(group, reply), done);
+    }
+
     /** Begins to drop a removed table or service, without waiting. */
     public void submitDrop(int node, String name, Consumer<Response> done) {
         connect(node, (replica, reply) -> replica.drop(name, reply), done);

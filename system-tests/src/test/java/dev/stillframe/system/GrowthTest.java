@@ -133,6 +133,23 @@ class GrowthTest {
     }
 
     @Test
+    void aGroupGetsWhatWasDeployedWhileItsNodesHadYetToStart() throws IOException {
+        var plan = TestCluster.plan(1, 1).withFirstPort(FreePorts.find(4));
+        try (TestCluster cluster = TestCluster.start(plan, dir.resolve("cluster"))) {
+            Path folder = cluster.folder().path();
+            Cli.run("group", "add", "--wait-s", 0, "--cluster", folder).complaint();
+            cluster.admin().deploy(Tally.FIRST.jarIn(dir), 1);
+            cluster.nodes.follow();
+
+            assertThat(Cli.run("group", "add", "--cluster", folder).output()).contains("Added g1-r0.");
+
+            try (var counting = new Counting(urls(folder).subList(1, 2), "a")) {
+                counting.awaitProgress();
+            }
+        }
+    }
+
+    @Test
     void aGroupWhoseNodesNeverStartIsUndoneAndNobodyWaitsForIt() {
         var plan = TestCluster.plan(1, 1).withFirstPort(FreePorts.find(4));
         try (TestCluster cluster = TestCluster.start(plan, dir)) {

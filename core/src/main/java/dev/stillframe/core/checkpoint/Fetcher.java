@@ -188,10 +188,11 @@ final class Fetcher {
 
     /** Starts after this replica's own index, so that replicas which fetch at once spread over their peers. */
     private void startRound() {
-        int replicas = settings.topology().replicas();
-        for (int step = 1; step < replicas; step++) {
-            round.add((settings.replica() + step) % replicas);
+        int voting = settings.topology().voting();
+        for (int step = 1; step <= voting; step++) {
+            round.add((settings.replica() + step) % voting);
         }
+        round.remove((Integer) settings.replica());
         if (round.remove(avoided)) {
             round.add(avoided);
         }

@@ -177,6 +177,14 @@ public final class Topology {
         return Arrays.stream(nodesByGroup[group]).filter(this::hasNode).boxed().toList();
     }
 
+    /** Those of them that vote, which are the ones to ask. The others are still copying the state, or are leaving. */
+    public List<Integer> votersOf(int group) {
+        return Arrays.stream(nodesByGroup[group], 0, voting)
+                .filter(this::hasNode)
+                .boxed()
+                .toList();
+    }
+
     /** {@link #NO_GROUP} for a node with no vote. */
     public int groupOf(int node) {
         return seats.get(node).group();

@@ -153,7 +153,7 @@ final class Filler {
         byte[] from = Objects.requireNonNull(holding.table.unfilledFrom());
         job = new Job(node.host().random().nextLong(), holding, header, from, node.now() + PATIENCE_MICROS);
         int bytes = Math.clamp(store.capacityBytes() / PIECES_IN_STORE, LEAST_PIECE_BYTES, AskPiece.MOST_BYTES);
-        List<Integer> nodes = node.topology().nodesOf(feed.group);
+        List<Integer> nodes = node.topology().votersOf(feed.group);
         node.send(
                 nodes.get(Math.floorMod(nodes.indexOf(feed.source()) + detour, nodes.size())),
                 new AskPiece(job.id, header.height(), from, holding.table.end(), bytes, store.mostValueBytes()));

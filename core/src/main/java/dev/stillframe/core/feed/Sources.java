@@ -113,7 +113,7 @@ final class Sources {
 
     /** The source itself has its turn among the rivals, since what it last sent may have been lost. */
     private int nextRival() {
-        List<Integer> nodes = node.topology().nodesOf(group);
+        List<Integer> nodes = node.topology().votersOf(group);
         return nodes.get((nodes.indexOf(source) + 1 + rivalsTried % nodes.size()) % nodes.size());
     }
 
@@ -144,7 +144,9 @@ final class Sources {
     private int home() {
         Topology topology = node.topology();
         if (group == node.group() || !node.settings().isReader()) {
-            return topology.node(group, node.settings().replica());
+            return group == node.group()
+                    ? node.self()
+                    : topology.node(group, node.settings().replica() % topology.voting());
         }
         int follower =
                 topology.readers().indexOf(node.self()) / READERS_PER_SOURCE % Math.max(1, topology.voting() - 1);

@@ -55,12 +55,12 @@ final class SteadyReplica {
 
     int current() {
         // The group may have shrunk.
-        current %= node.topology().replicas();
+        current %= node.topology().voting();
         return current;
     }
 
     int home() {
-        return number % node.topology().replicas();
+        return number % node.topology().voting();
     }
 
     /**
@@ -84,7 +84,7 @@ final class SteadyReplica {
 
     /** Moves on from a replica. Groups start from different neighbours, so that its load spreads. */
     void avoid(int replica) {
-        int replicas = node.topology().replicas();
+        int replicas = node.topology().voting();
         int home = home();
         if (replica != current() || replicas == 1) {
             return;

@@ -169,7 +169,7 @@ final class Upstream {
         if (!topology.hasGroup(group)) {
             return failed(Code.UNAVAILABLE, "the cluster no longer has " + name);
         }
-        if (errand.busy > 0 && (errand.busy >= Math.min(2, topology.replicas()) || credit < REPEAT_COST)) {
+        if (errand.busy > 0 && (errand.busy >= Math.min(2, topology.voting()) || credit < REPEAT_COST)) {
             return failed(Code.OVERLOADED, "the replicas of " + name + " are too busy to serve more rows");
         }
         if (errand.tooOld >= topology.majority()) {
@@ -184,7 +184,7 @@ final class Upstream {
         }
         lastTroubleAt = node.now();
         // Once a group is plainly down, its readers are refused after one round, so that they crowd out no others.
-        boolean triedAll = errand.tries >= topology.replicas() || credit < REPEAT_COST;
+        boolean triedAll = errand.tries >= topology.voting() || credit < REPEAT_COST;
         return triedAll && node.now() - troubleSince > giveUpMicros
                 ? failed(Code.UNAVAILABLE, Objects.requireNonNull(trouble()))
                 : null;
@@ -197,7 +197,7 @@ final class Upstream {
     }
 
     private void hurry(Errand errand) {
-        retryAt(errand, errand.tries < node.topology().replicas() ? 0 : errand.sentAt + PAUSE_MICROS);
+        retryAt(errand, errand.tries < node.topology().voting() ? 0 : errand.sentAt + PAUSE_MICROS);
     }
 
     private void retryAt(Errand errand, long micros) {

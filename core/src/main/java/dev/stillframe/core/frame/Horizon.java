@@ -164,7 +164,7 @@ public final class Horizon {
         forward(ask, leader);
         if (doubtingLeader) {
             int other = node.topology()
-                    .node(group, node.host().random().nextInt(node.topology().replicas()));
+                    .node(group, node.host().random().nextInt(node.topology().voting()));
             if (other != leader && other != node.self()) {
                 forward(ask, other);
             }

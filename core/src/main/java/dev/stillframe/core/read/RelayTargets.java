@@ -65,7 +65,7 @@ final class RelayTargets {
     /** Each replica of a group once, whatever is known of it. */
     Line replicasOf(int group, int first) {
         List<Integer> nodes = new ArrayList<>(
-                node.topology().hasGroup(group) ? node.topology().nodesOf(group) : List.of());
+                node.topology().hasGroup(group) ? node.topology().votersOf(group) : List.of());
         Collections.rotate(nodes, -first);
         Iterator<Integer> each = nodes.iterator();
         return () -> each.hasNext() ? each.next() : Topology.NO_NODE;
@@ -140,7 +140,7 @@ final class RelayTargets {
     }
 
     private int restedReplica(int group) {
-        List<Integer> nodes = node.topology().nodesOf(group);
+        List<Integer> nodes = node.topology().votersOf(group);
         int best = Topology.NO_NODE;
         for (int i = 0; i < nodes.size(); i++) {
             int peer = nodes.get((node.self() + i) % nodes.size());

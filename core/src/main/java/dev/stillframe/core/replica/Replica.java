@@ -170,6 +170,13 @@ public final class Replica {
                 .deploy(jar, spread, protocols.catalogs::spreadOf, done);
     }
 
+    /** Gives a group that has just been added the applications that this node's group runs. */
+    public void equip(int group, Consumer<Response> done) {
+        node.timers().refresh();
+        new Deployer(node, protocols.submissions, protocols.tokens)
+                .equip(group, voter().ledger.certified().state(), done);
+    }
+
     /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */
     public void drop(String name, Consumer<Response> done) {
         node.timers().refresh();

@@ -7,12 +7,17 @@ import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Heights;
 import dev.stillframe.core.call.Json;
 import dev.stillframe.core.call.Response;
+import dev.stillframe.core.catalog.Deployment;
+import dev.stillframe.core.catalog.Jars;
 import dev.stillframe.core.catalog.Release;
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.node.Node;
+import dev.stillframe.core.state.Rows;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
@@ -54,23 +59,60 @@ public final class Deployer {
                 deploy(jar, spreadOf.applyAsInt(release.application()), spreadOf, done);
                 return;
             }
-            everywhere(new Command.Install(release, jar), 0, (failures, installed) -> {
-                if (failures.isEmpty()) {
-                    activate(release, installed, done);
-                } else {
-                    done.accept(failures.getFirst());
-                }
-            });
+            spread(release, jar, done);
+        });
+    }
+
+    /** Brings a new group up to the releases that a state runs, since deployments that it did not hear of have left it out. */
+    public void equip(int group, Rows state, Consumer<Response> done) {
+        equip(group, Deployment.of(state.get(Deployment.key())).releases(), state, done);
+    }
+
+    private void equip(int group, List<Release> releases, Rows state, Consumer<Response> done) {
+        if (releases.isEmpty()) {
+            done.accept(new Answer(Json.object(out -> out.writeStringField("result", Topology.groupName(group)))));
+            return;
+        }
+        Release release = releases.getFirst();
+        install(List.of(group), release, Objects.requireNonNull(state.get(Jars.key(release))), response -> {
+            if (response instanceof Answer) {
+                equip(group, releases.subList(1, releases.size()), state, done);
+            } else {
+                done.accept(response);
+            }
+        });
+    }
+
+    /** It starts again if the groups have changed meanwhile. */
+    private void spread(Release release, byte[] jar, Consumer<Response> done) {
+        List<Integer> groups = node.topology().groupNumbers();
+        install(groups, release, jar, response -> {
+            if (groups.equals(node.topology().groupNumbers())) {
+                done.accept(response);
+            } else {
+                spread(release, jar, done);
+            }
+        });
+    }
+
+    private void install(List<Integer> groups, Release release, byte[] jar, Consumer<Response> done) {
+        tell(groups, new Command.Install(release, jar), 0, (failures, installed) -> {
+            if (failures.isEmpty()) {
+                activate(groups, release, installed, done);
+            } else {
+                done.accept(failures.getFirst());
+            }
         });
     }
 
     /** Deletes what deployments have left of a table or a service, in whichever groups have some. */
     public void drop(String name, Consumer<Response> done) {
-        everywhere(new Command.Drop(name), 0, (failures, _) -> {
+        List<Integer> groups = node.topology().groupNumbers();
+        tell(groups, new Command.Drop(name), 0, (failures, _) -> {
             if (failures.stream().anyMatch(failure -> failure.code() != Code.NOT_FOUND)) {
                 done.accept(new Failure(
                         Code.OUTCOME_UNKNOWN, "not every group has finished with " + name + ", so drop it again"));
-            } else if (failures.size() >= node.topology().groupNumbers().size()) {
+            } else if (failures.size() == groups.size()) {
                 done.accept(failures.getFirst());
             } else {
                 done.accept(new Answer(Json.object(out -> out.writeStringField("result", name))));
@@ -78,8 +120,9 @@ public final class Deployer {
         });
     }
 
-    private void activate(Release release, long installed, Consumer<Response> done) {
-        everywhere(
+    private void activate(List<Integer> groups, Release release, long installed, Consumer<Response> done) {
+        tell(
+                groups,
                 new Command.Activate(release),
                 installed,
                 (failures, activated) -> done.accept(
@@ -99,11 +142,10 @@ public final class Deployer {
         }
     }
 
-    /** Submits a command to every group, and goes on with their failures and latest stamp once all have replied. */
-    private void everywhere(Command command, long after, BiConsumer<List<Failure>, Long> then) {
+    /** Submits a command to some groups, and goes on with their failures and latest stamp once all have replied. */
+    private void tell(List<Integer> groups, Command command, long after, BiConsumer<List<Failure>, Long> then) {
         List<Long> stamps = new ArrayList<>();
         List<Failure> failures = new ArrayList<>();
-        List<Integer> groups = node.topology().groupNumbers();
         for (int group : groups) {
             submissions.submit(group, command, after, node.now() + ROUND_MICROS, (response, stamp) -> {
                 stamps.add(stamp);

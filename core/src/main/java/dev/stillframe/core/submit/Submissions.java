@@ -284,7 +284,7 @@ public final class Submissions {
         if (node.timers().isDue(probeAt[group])) {
             probeAt[group] = node.now() + PROBE_MICROS;
             node.timers().wakeAt(probeAt[group]);
-            int replica = node.host().random().nextInt(node.topology().replicas());
+            int replica = node.host().random().nextInt(node.topology().voting());
             Route route = routeTo(node.topology().node(group, replica));
             node.outbox().send(route, new Forward(attempt, 0, false, 0, 0, wayBack(route), new Command.Barrier()));
         }

@@ -108,7 +108,7 @@ public final class Links {
         } else {
             droppedBatches += peer.hold(batch, length);
             if (!peer.isDialling()) {
-                transport.loop().schedule(() -> resolve(node), peer.beginDialling(), TimeUnit.NANOSECONDS);
+                beginDialling(node);
             }
         }
     }
@@ -125,6 +125,11 @@ public final class Links {
         return length <= Arrivals.SMALL_BYTES || identity.isSibling(node) || backlogBytes() <= 2 * maxBacklogBytes;
     }
 
+    private void beginDialling(int node) {
+        Peer peer = peers[node];
+        peer.awaits(transport.loop().schedule(() -> resolve(node), peer.beginDialling(), TimeUnit.NANOSECONDS));
+    }
+
     /** Cuts off the machines that a roster replaces or removes. */
     private void learn(Roster roster) {
         List<Integer> ousted = membership.learn(roster);
@@ -132,11 +137,16 @@ public final class Links {
         ousted.forEach(node -> peers[node].ousted());
     }
 
-    /** Takes an operator's roster, unless it is out of date. */
+    /** Takes an operator's roster, unless it is out of date. Peers that turned this node away may now listen. */
     public void announce(byte[] text) {
         Roster roster = membership.parse(text);
         membership.requireCurrent(roster);
         learn(roster);
+        for (int node : membership.topology().nodeNumbers()) {
+            if (peers[node].endBackoff()) {
+                beginDialling(node);
+            }
+        }
     }
 
     /** Call this once a second. */

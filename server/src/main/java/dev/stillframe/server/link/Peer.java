@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ final class Peer {
     private @Nullable Link accepted;
     private @Nullable Link spare;
     private boolean dialling;
+    private @Nullable Future<?> pendingDial;
     private long backoffNanos;
     private int idleSweeps;
 
@@ -69,6 +71,16 @@ final class Peer {
     long beginDialling() {
         dialling = true;
         return backoffNanos == 0 ? 0 : ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
+    }
+
+    void awaits(Future<?> dial) {
+        pendingDial = dial;
+    }
+
+    /** Returns whether a dial was waiting, and must be begun again. */
+    boolean endBackoff() {
+        backoffNanos = Math.min(backoffNanos, MIN_BACKOFF_NANOS);
+        return pendingDial != null && !pendingDial.isDone() && pendingDial.cancel(false);
     }
 
     /** Whether the last dial failed, and no link has been made since. */

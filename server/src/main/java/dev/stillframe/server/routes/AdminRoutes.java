@@ -10,6 +10,7 @@ import dev.stillframe.core.call.Code;
 import dev.stillframe.core.catalog.Homes;
 import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.message.Triage;
 import dev.stillframe.core.submit.Command;
 import dev.stillframe.server.http.Refusal;
@@ -54,6 +55,7 @@ public final class AdminRoutes {
             case "/v1/admin/status" -> get(head, (_, done) -> reports.status(done));
             case "/v1/admin/log" -> ofVoter(log(head));
             case "/v1/admin/deploy" -> post(head, deploy(head));
+            case "/v1/admin/equip" -> ofVoter(post(head, equip(head)));
             case "/v1/admin/drop" -> post(head, Route.withSmallBody(this::drop));
             case "/v1/admin/messages/list" -> triage(head, Triage.Verb.LIST);
             case "/v1/admin/messages/retry" -> triage(head, Triage.Verb.RETRY);
@@ -92,6 +94,12 @@ public final class AdminRoutes {
                 head,
                 (_, done) -> replica.run(it -> it.log(
                         from, LOG_PAGE_BYTES, lines -> done.accept(new Reply(200, "application/x-ndjson", lines)))));
+    }
+
+    private Route equip(HttpRequest head) {
+        int group = (int) parameter(head, "group", 0, Topology.MOST_GROUPS - 1);
+        return Route.withSmallBody((_, done) ->
+                replica.run(it -> it.equip(group, response -> done.accept(Reply.of(response)))));
     }
 
     private Route deploy(HttpRequest head) {

@@ -33,6 +33,7 @@ final class Health implements Observer {
     private final Spells<String> freezes;
     private final List<List<Machine>> majorities = new ArrayList<>();
 
+    private int joiningGroup = Topology.NO_GROUP;
     private Consumer<Machine> onJoin = _ -> {};
 
     Health(SimulatedCluster cluster) {
@@ -57,6 +58,12 @@ final class Health implements Observer {
         cluster.timeline().after(0, this::reassess);
     }
 
+    /** A group owes nothing until the command that adds it has returned. */
+    void expectNothingOf(int group) {
+        joiningGroup = group;
+        reassess();
+    }
+
     boolean hasEverJoined(Machine machine) {
         return everJoined.contains(machine);
     }
@@ -66,7 +73,7 @@ final class Health implements Observer {
         List<Calm> now = new ArrayList<>();
         majorities.clear();
         for (int group : cluster.topology().groupNumbers()) {
-            List<Machine> majority = majorityOf(group);
+            List<Machine> majority = group == joiningGroup ? List.of() : majorityOf(group);
             majorities.add(majority);
             if (!majority.isEmpty()) {
                 now.add(calmOf(majority));

@@ -190,7 +190,9 @@ final class Nemesis implements Observer {
     /** Only the group that has a cell acts on the command, so each is told. */
     private void moveCells(Machine by) {
         List<Integer> groups = cluster.topology().groupNumbers();
-        for (String cell : dice.some(Arguments.ALL_CELLS.subList(0, groups.size() + 1), dice.between(1, 2))) {
+        for (String cell : dice.some(
+                Arguments.ALL_CELLS.subList(0, Math.min(groups.size() + 1, Arguments.ALL_CELLS.size())),
+                dice.between(1, 2))) {
             var command = new Command.MoveShard(cell, dice.pick(groups));
             cluster.trace().note(() -> "the operator asks for " + command);
             groups.forEach(group -> cluster.administer(by.node(), group, command, _ -> {}));

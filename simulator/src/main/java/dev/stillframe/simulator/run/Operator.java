@@ -8,6 +8,8 @@ import dev.stillframe.history.Json;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -66,8 +68,34 @@ final class Operator {
             retire(dice.pick(added));
         } else if (now.nodeNumbers().size() + now.replicas() <= MOST_NODES) {
             cluster.foundGroupsFrom(dice.pick(ready));
-            take(NextEpoch.addGroups(now, 1), this::finish);
+            health.expectNothingOf(now.groups());
+            take(NextEpoch.addGroups(now, 1), () -> equip(now.groups()));
         }
+    }
+
+    /** Deployments that did not know of the group have left it out. */
+    private void equip(int group) {
+        when(() -> isInformed(cluster.leader(0)) && isInformed(cluster.leader(group)), () -> {
+            Machine source = cluster.leader(0).orElseThrow();
+            if (applicationsOf(source)
+                    .equals(applicationsOf(cluster.leader(group).orElseThrow()))) {
+                health.expectNothingOf(Topology.NO_GROUP);
+                finish();
+            } else {
+                coverage.add("groups_equipped", 1);
+                cluster.submitEquipment(source.node(), group, _ -> equip(group));
+            }
+        });
+    }
+
+    private boolean isInformed(Optional<Machine> leader) {
+        return leader.filter(machine -> machine.epoch() == cluster.topology().epoch()
+                        && machine.replica().isReady())
+                .isPresent();
+    }
+
+    private static Map<String, String> applicationsOf(Machine machine) {
+        return machine.replica().status().applications();
     }
 
     /** Moves a group's shards away, and asks it again and again whether it may go. */

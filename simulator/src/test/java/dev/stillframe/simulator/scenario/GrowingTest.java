@@ -1,0 +1,85 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.call.Consistency;
+import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.NextEpoch;
+import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A change of topology holds up no call for long. */
+class GrowingTest {
+    private static final long PROMPT_MICROS = 100_000;
+    private static final int READER = 9;
+    private static final byte[] JAR = TestJars.compile("""
+            @Application(name = "app", services = {Front.class, Counts.class}) class App {}
+
+            @Service(name = "front") class Front {
+                @Exposed public static int total(Read cx, int key) { return cx.call(Counts::total, key); }
+            }
+
+            @Service(name = "counts") class Counts {
+                static final Table<Integer, Integer> COUNT = Table.of("count", Integer.class, Integer.class);
+
+                @Exposed public static void add(Update cx, int key) { cx.put(COUNT, key, cx.get(COUNT, key).orElse(0) + 1); }
+
+                public static int total(Read cx, int key) { return cx.get(COUNT, key).orElse(0); }
+            }
+            """);
+
+    private final Stage stage = new Stage(JAR, new Topology(3, 3).withReadersApart(1), Limits.DEFAULTS, 64 << 20, 1);
+    private final SimulatedCluster cluster = stage.cluster;
+    private int total;
+
+    @Test
+    void aGroupComesAndGoes() {
+        cluster.foundGroupsFrom(cluster.machine(0));
+        cluster.begin(NextEpoch.addGroups(cluster.topology(), 1)).forEach(Machine::start);
+        countFor(3_000);
+        announce();
+        countFor(2_000);
+        assertThat(stage.warnings()).isEmpty();
+
+        List<Machine> leaving = cluster.group(3);
+        cluster.begin(NextEpoch.removeGroup(cluster.topology(), 3));
+        announce();
+        leaving.forEach(Machine::kill);
+        countFor(2_000);
+    }
+
+    @Test
+    void replicasComeLateAndGo() {
+        for (int wanted : List.of(5, 3)) {
+            while (!NextEpoch.hasSize(cluster.topology(), wanted)) {
+                List<Machine> added = cluster.begin(NextEpoch.resize(cluster.topology(), wanted));
+                announce();
+                countFor(1_000);
+                added.forEach(Machine::start);
+                countFor(4_000);
+            }
+        }
+    }
+
+    private void announce() {
+        cluster.machines().forEach(machine -> machine.hear(cluster.topology()));
+    }
+
+    private void countFor(long millis) {
+        long untilMicros = cluster.timeline().nowMicros() + millis * 1000;
+        while (cluster.timeline().nowMicros() < untilMicros) {
+            Stage.Reply update = stage.update(READER, "counts.add", 0);
+            Stage.Reply read = stage.read(READER, "front.total", 0, Consistency.FRESH, false);
+
+            assertThat(read.outcome()).isEqualTo(String.valueOf(++total));
+            assertThat(update.tookMicros())
+                    .as("update at %s", cluster.topology())
+                    .isLessThan(PROMPT_MICROS);
+            assertThat(read.tookMicros()).as("read at %s", cluster.topology()).isLessThan(PROMPT_MICROS);
+        }
+    }
+}
