@@ -169,7 +169,7 @@ final class Epochs implements AutoCloseable {
         }
         boolean alike = source.json().path("applications").equals(target.json().path("applications"));
         if (!alike) {
-            admin.equip(source.member().node(), group);
+            var _ = succeeds(() -> admin.equip(source.member().node(), group));
         }
         return alike;
     }
@@ -185,16 +185,31 @@ final class Epochs implements AutoCloseable {
         if (admin.announceToAll(leaving, roster).size() < leaving.size()) {
             LockSupport.parkNanos(LAST_CALLS.toNanos());
         }
-        // Of two commands that began the same epoch from two copies of the file, the same node refuses the second.
-        admin.announce(
-                requireCurrent().stream()
-                        .filter(node -> !node.isDown())
-                        .findFirst()
-                        .orElseThrow()
-                        .member()
-                        .node(),
-                roster);
+        watch.await("any node to answer", () -> tellFirst(roster) ? List.of() : List.of("none does"));
         admin.announceToAll(config().members(), roster);
+    }
+
+    /** Of two commands that began the same epoch from two copies of the file, the same node refuses the second. */
+    private boolean tellFirst(Roster roster) {
+        List<Member> joining = moving(true);
+        return admin.status().stream()
+                .filter(node -> !node.isDown() && !joining.contains(node.member()))
+                .findFirst()
+                .filter(node -> succeeds(() -> admin.announce(node.member().node(), roster)))
+                .isPresent();
+    }
+
+    /** False if it is worth another try. */
+    private static boolean succeeds(Runnable call) {
+        try {
+            call.run();
+            return true;
+        } catch (ClusterException e) {
+            if (AdminClient.isLasting(e)) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     /** Until each of these groups has committed an entry under the file's epoch. */
