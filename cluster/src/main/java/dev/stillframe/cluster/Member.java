@@ -33,7 +33,7 @@ public record Member(
         return Stream.concat(retiredKeys.stream(), Stream.of(publicKey)).toList();
     }
 
-    boolean sharesHostWith(Member other) {
+    public boolean sharesHostWith(Member other) {
         return host.equals(other.host) || (isLoopback(host) && isLoopback(other.host));
     }
 

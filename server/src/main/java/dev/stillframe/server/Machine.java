@@ -1,5 +1,9 @@
 package dev.stillframe.server;
 
+import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.Member;
+import dev.stillframe.core.cluster.Topology;
+import java.io.File;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.server.http.HttpListener;
@@ -9,11 +13,25 @@ import java.lang.management.ManagementFactory;
 final class Machine {
     private Machine() {}
 
-    /** A reader that also votes leaves a core for that, if it has more than one. */
-    static int lanes(Settings settings) {
-        int cores = Runtime.getRuntime().availableProcessors();
-        int suited = !settings.isReader() ? 1 : settings.hasGroup() ? cores - 1 : cores;
+    /** A reader takes the cores that it is given, up to its share of its host's. If it also votes, it leaves one for that. */
+    static int lanes(ClusterConfig config, Member self) {
+        Topology topology = config.topology();
+        int suited = 1;
+        if (topology.isReader(self.node())) {
+            long readersHere = config.members().stream()
+                    .filter(member -> topology.isReader(member.node()) && self.sharesHostWith(member))
+                    .count();
+            int given = Runtime.getRuntime().availableProcessors();
+            int cores = (int) Math.min(given, Math.ceilDiv(Math.max(given, hostCores()), readersHere));
+            suited = topology.isVoter(self.node()) ? cores - 1 : cores;
+        }
         return Math.max(1, Integer.getInteger("stillframe.lanes", suited));
+    }
+
+    /** Zero where the system does not say. */
+    private static int hostCores() {
+        String[] cores = new File("/sys/devices/system/cpu").list((_, name) -> name.matches("cpu\\d+"));
+        return cores == null ? 0 : cores.length;
     }
 
     /** At most half of what is left, so that files and links never go without. */

@@ -1,5 +1,6 @@
 package dev.stillframe.server;
 
+import java.lang.ref.WeakReference;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.DataFolder;
 import dev.stillframe.cluster.Faults;
@@ -65,9 +66,12 @@ final class NodeLoop {
     private final HttpBudget httpBudget;
     private final Lanes lanes;
     private final Stalls stalls = new Stalls(this::restart);
+    private final HeapTarget heap;
+    private final boolean storeBorrows;
     private final Runnable chores;
     private long sweptNanos = System.nanoTime();
-    private Catalog catalog = Catalog.EMPTY;
+    private WeakReference<Catalog> code = new WeakReference<>(Catalog.EMPTY);
+    private long borrowedBytes = -1;
     private boolean stopping;
     private boolean restarting;
     private boolean removed;
@@ -112,7 +116,7 @@ final class NodeLoop {
         httpBudget = new HttpBudget(
                 HttpBudget.connectionsWithin(heapBytes, Machine.descriptorsForClients()),
                 replica.memory().httpBytes());
-        int laneCount = Machine.lanes(settings);
+        int laneCount = Machine.lanes(config, self);
         lanes = new Lanes(
                 laneCount,
                 address(self, self.httpPort()),
@@ -124,10 +128,12 @@ final class NodeLoop {
                         wake -> new Engine.Real(replica, replica.openLane(wake, loop::wake)),
                         wake -> new Engine.Real(replica, replica.openSlowLane(wake, loop::wake))));
         var keys = new KeyWatcher(folder.clusterFile(), access::replaceKeys);
-        var heap = new HeapTarget(laneCount);
+        heap = new HeapTarget(laneCount);
+        storeBorrows = NodeSettings.storeBorrows(config, self, options);
+        lendToStore();
         chores = () -> aside.execute(() -> {
             keys.run();
-            heap.run();
+            heap.adjust();
         });
         LOG.info(
                 "{} serves {} (Stillframe {}, pid {}, heap {} MiB, store {} MiB, {} lanes, {}, TLS {})",
@@ -162,12 +168,11 @@ final class NodeLoop {
     }
 
     /** Returns whether they need another look soon. */
-    @SuppressWarnings("ReferenceEquality")
     private boolean tendLanes() {
         httpBudget.resize(replica.memory().httpBytes());
         boolean watchful = lanes.watch(turnNanos, thread -> stalls.add(thread, turnNanos));
-        if (watchful && replica.catalog() != catalog) {
-            catalog = replica.catalog();
+        if (watchful && !code.refersTo(replica.catalog())) {
+            code = new WeakReference<>(replica.catalog());
             lanes.codeChanged();
         }
         return watchful;
@@ -251,7 +256,16 @@ final class NodeLoop {
             sweptNanos = System.nanoTime();
             links.sweep();
             stalls.check(sweptNanos);
+            lendToStore();
             chores.run();
+        }
+    }
+
+    private void lendToStore() {
+        long spareBytes = storeBorrows ? heap.spareBytes() : borrowedBytes;
+        if (spareBytes != borrowedBytes) {
+            borrowedBytes = spareBytes;
+            replica.limitStore(settings.storeBytes() - Runtime.getRuntime().maxMemory() + spareBytes);
         }
     }
 

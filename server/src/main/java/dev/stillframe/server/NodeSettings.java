@@ -1,5 +1,6 @@
 package dev.stillframe.server;
 
+import dev.stillframe.cluster.Member;
 import com.sun.management.OperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.NodeFolder;
@@ -25,6 +26,14 @@ final class NodeSettings {
                 Memory.sharedPartOf(heapBytes),
                 options.storeBytes() > 0
                         ? options.storeBytes()
-                        : StoreSize.usualBytes(config, folder.member(), heapBytes, machineBytes));
+                        : StoreSize.usualBytes(config, folder.member(), heapBytes, machineBytes) + (storeBorrows(config, folder.member(), options) ? heapBytes : 0));
+    }
+
+    /**
+     * Whether the store may also use what the node's heap does not. Its size then includes the whole heap's, and the node
+     * must keep it smaller than that.
+     */
+    static boolean storeBorrows(ClusterConfig config, Member self, NodeOptions options) {
+        return options.storeBytes() == 0 && config.topology().isReader(self.node());
     }
 }

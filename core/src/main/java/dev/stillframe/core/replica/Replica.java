@@ -302,6 +302,11 @@ public final class Replica {
                 : List.of();
     }
 
+    /** Sets how much of {@link Settings#storeBytes} the store may use for now. */
+    public void limitStore(long bytes) {
+        protocols.store.limit(bytes);
+    }
+
     public Memory memory() {
         return node.memory();
     }

@@ -31,10 +31,7 @@ public final class HttpLane implements Executor {
     /** An engine that is merely slow refuses a late read itself, in about this time. */
     static final long GRACE_NANOS = 100_000_000;
 
-    public static final Failure TOO_BUSY = new Failure(
-            Code.OVERLOADED,
-            "this node is too busy: the read would have waited for over " + ReadQueue.LONGEST_WAIT_NANOS / 1_000_000
-                    + " ms");
+    public static final Failure TOO_BUSY = new Failure(Code.OVERLOADED, "this node is too busy: the read would have waited too long");
 
     /** A longer argument is left to the service worker, which accounts for its memory. */
     private static final int MOST_PARSED_BYTES = 4096;

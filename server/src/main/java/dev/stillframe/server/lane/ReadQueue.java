@@ -8,7 +8,13 @@ import org.jspecify.annotations.Nullable;
  * long is refused as it arrives, when that costs least, and those that are let in stay prompt under any load.
  */
 final class ReadQueue {
-    static final long LONGEST_WAIT_NANOS = 100_000_000;
+    /** For a burst or a pause, which the lane may well work off. */
+    static final long LONGEST_WAIT_NANOS = 200_000_000;
+
+    /** A backlog that has stood for {@link #BURST_NANOS} will not go away, and a long one serves no more than a short one. */
+    static final long OVERLOADED_WAIT_NANOS = 50_000_000;
+
+    private static final long BURST_NANOS = 2_000_000_000;
 
     /** A few slow reads, as on a node that has just started, are no overload. */
     static final int ALWAYS_ROOM_FOR = 64;
@@ -25,11 +31,15 @@ final class ReadQueue {
     private final ArrayDeque<OpenRead> reads = new ArrayDeque<>();
     private long recentNanos;
     private long recentReads;
+    private long promptAtNanos;
 
     boolean isFull(long nowNanos) {
-        return reads.size() >= ALWAYS_ROOM_FOR
-                && nowNanos - reads.element().arrivedNanos > BACKLOG_NANOS
-                && reads.size() * recentNanos >= LONGEST_WAIT_NANOS * recentReads;
+        if (reads.size() < ALWAYS_ROOM_FOR || nowNanos - reads.element().arrivedNanos <= BACKLOG_NANOS) {
+            promptAtNanos = nowNanos;
+            return false;
+        }
+        long allowedNanos = nowNanos - promptAtNanos < BURST_NANOS ? LONGEST_WAIT_NANOS : OVERLOADED_WAIT_NANOS;
+        return reads.size() * recentNanos >= allowedNanos * recentReads;
     }
 
     void add(OpenRead read) {

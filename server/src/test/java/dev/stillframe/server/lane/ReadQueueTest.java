@@ -23,17 +23,22 @@ class ReadQueueTest {
     void underOverloadTheLaneStaysFullAndPrompt(int times) {
         offer(times, 2 * READS_PER_S);
 
-        assertThat(longestWaitNanos).isLessThan(2 * ReadQueue.LONGEST_WAIT_NANOS);
+        assertThat(longestWaitNanos).isLessThan(ReadQueue.LONGEST_WAIT_NANOS + 10 * READ_NANOS);
         assertThat(refused + queue.size()).isEqualTo((times - 1) * 2 * READS_PER_S);
 
-        offer(0, READS_PER_S / 5);
+        offer(times, READS_PER_S / 2);
+        longestWaitNanos = 0;
+        offer(times, 3 * READS_PER_S);
+        assertThat(longestWaitNanos).isLessThan(ReadQueue.OVERLOADED_WAIT_NANOS + 10 * READ_NANOS);
+
+        offer(0, READS_PER_S / 10);
         assertThat(queue.size()).isZero();
     }
 
     @Test
     void aBurstThatTheLaneCanWorkOffInTimeIsTaken() {
         offer(1, READS_PER_S);
-        offer(900, 1);
+        offer(1_900, 1);
         offer(1, READS_PER_S);
 
         assertThat(refused).isZero();
