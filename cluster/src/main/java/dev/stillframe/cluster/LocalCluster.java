@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
 /** Runs a cluster on this machine, with one {@code stillframe node} process for each node. Thread-safe. */
 public final class LocalCluster implements AutoCloseable {
@@ -26,7 +25,6 @@ public final class LocalCluster implements AutoCloseable {
     private final Options options;
 
     private final Map<Integer, NodeProcess> processes = new ConcurrentSkipListMap<>();
-    private @Nullable Thread usher;
     private boolean closed;
     private volatile ClusterFolder folder;
     private volatile AdminClient admin;
@@ -89,7 +87,6 @@ public final class LocalCluster implements AutoCloseable {
             members.forEach(this::requireFreePorts);
             members.forEach(member -> start(member.node()));
             awaitReady(Duration.ofSeconds(120 + 2L * members.size()));
-            seatCrowd();
             return this;
         } catch (RuntimeException e) {
             close();
@@ -97,17 +94,9 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private synchronized void seatCrowd() {
-        if (Linux.isHere() && !closed && usher == null && isCrowd(processes.size(), 1)) {
-            usher = Usher.start(() -> processes.values().stream()
-                    .filter(NodeProcess::isAlive)
-                    .map(NodeProcess::pid)
-                    .toList());
-        }
-    }
-
-    private static boolean isCrowd(long nodes, long perCore) {
-        return nodes >= SMALLEST_CROWD && nodes > perCore * Runtime.getRuntime().availableProcessors();
+    private static boolean isCrowd(long nodes) {
+        return nodes >= SMALLEST_CROWD
+                && nodes > CROWD_PER_CORE * Runtime.getRuntime().availableProcessors();
     }
 
     /** Otherwise another cluster on the same ports could be taken for this one. */
@@ -151,7 +140,6 @@ public final class LocalCluster implements AutoCloseable {
                     member.node(),
                     before.topology().hasGroup(now.config().topology().groupOf(member.node())));
         }
-        seatCrowd();
         return added;
     }
 
@@ -206,7 +194,7 @@ public final class LocalCluster implements AutoCloseable {
         long nodes = folder.config().members().stream()
                 .filter(member -> member.host().equals(host))
                 .count();
-        if (isCrowd(nodes, CROWD_PER_CORE) && !folder.config().topology().isReader(node)) {
+        if (isCrowd(nodes) && !folder.config().topology().isReader(node)) {
             // So many JVMs, each warming up to its optimising compiler, would leave too few cores for the work.
             flags.add("-XX:TieredStopAtLevel=1");
         }
@@ -287,9 +275,6 @@ public final class LocalCluster implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        if (usher != null) {
-            usher.interrupt();
-        }
         processes.values().forEach(NodeProcess::kill);
         processes.values().forEach(process -> process.awaitExit(STOP_PATIENCE));
         admin.close();
