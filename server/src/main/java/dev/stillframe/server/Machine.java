@@ -1,12 +1,11 @@
 package dev.stillframe.server;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.core.cluster.Topology;
-import java.io.File;
-import com.sun.management.UnixOperatingSystemMXBean;
-import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.server.http.HttpListener;
+import java.io.File;
 import java.lang.management.ManagementFactory;
 
 /** How a node divides what its machine, or its container, gives it. */

@@ -1,6 +1,5 @@
 package dev.stillframe.server;
 
-import java.lang.ref.WeakReference;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.DataFolder;
 import dev.stillframe.cluster.Faults;
@@ -32,6 +31,7 @@ import dev.stillframe.server.routes.Reports;
 import dev.stillframe.server.routes.Routes;
 import dev.stillframe.server.routes.Shared;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;

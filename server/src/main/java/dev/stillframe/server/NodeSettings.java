@@ -1,8 +1,8 @@
 package dev.stillframe.server;
 
-import dev.stillframe.cluster.Member;
 import com.sun.management.OperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.StoreSize;
 import dev.stillframe.core.cluster.Memory;
@@ -26,7 +26,8 @@ final class NodeSettings {
                 Memory.sharedPartOf(heapBytes),
                 options.storeBytes() > 0
                         ? options.storeBytes()
-                        : StoreSize.usualBytes(config, folder.member(), heapBytes, machineBytes) + (storeBorrows(config, folder.member(), options) ? heapBytes : 0));
+                        : StoreSize.usualBytes(config, folder.member(), heapBytes, machineBytes)
+                                + (storeBorrows(config, folder.member(), options) ? heapBytes : 0));
     }
 
     /**

@@ -22,8 +22,16 @@ import org.jspecify.annotations.Nullable;
 public final class HttpLane implements Executor {
     static final long LONGEST_WAIT_NANOS = 60_000_000_000L;
 
-    /** Reads run for this long between polls, so that a backlog is in the queue, where it is seen. */
+    /** Reads run for this long between writes, and mostly between polls, so that a backlog is seen in the queue. */
     private static final long SLICE_NANOS = 500_000;
+
+    /**
+     * When polls take long, as under a flood of refusals, reads run for this many times as long, up to a limit. Clients
+     * that try again at once then get their turn less often, and cannot take the lane from the reads that it has let in.
+     */
+    private static final int READING_PER_POLLING = 4;
+
+    private static final long LONGEST_READING_NANOS = 30_000_000;
 
     private static final long SWEEP_NANOS = 1_000_000_000;
     private static final long RECHECK_NANOS = 20_000_000;
@@ -31,7 +39,8 @@ public final class HttpLane implements Executor {
     /** An engine that is merely slow refuses a late read itself, in about this time. */
     static final long GRACE_NANOS = 100_000_000;
 
-    public static final Failure TOO_BUSY = new Failure(Code.OVERLOADED, "this node is too busy: the read would have waited too long");
+    public static final Failure TOO_BUSY =
+            new Failure(Code.OVERLOADED, "this node is too busy: the read would have waited too long");
 
     /** A longer argument is left to the service worker, which accounts for its memory. */
     private static final int MOST_PARSED_BYTES = 4096;
@@ -155,30 +164,42 @@ public final class HttpLane implements Executor {
         long endedNanos = System.nanoTime();
         while (!stopped) {
             boolean behind = queue.size() > 0;
-            loop.run(
-                    behind || http.hasUnflushed() || !unparsed.isEmpty()
-                            ? 0
-                            : Math.min(shift.waitNanos(), untilTidyNanos()));
-            long beganNanos = System.nanoTime();
-            if (!parseAll(shift, beganNanos)) {
+            boolean idle = !behind && !http.hasUnflushed() && unparsed.isEmpty();
+            loop.run(idle ? Math.min(shift.waitNanos(), untilTidyNanos()) : 0);
+            if (behind) {
+                http.flush();
+            }
+            long nowNanos = System.nanoTime();
+            long pollingNanos = behind ? nowNanos - endedNanos : 0;
+            long untilNanos = nowNanos + Math.min(READING_PER_POLLING * pollingNanos, LONGEST_READING_NANOS);
+            if (!parseAll(shift, nowNanos)) {
                 return;
             }
-            long nowNanos = beganNanos;
-            int begun = 0;
+            endedNanos = nowNanos;
+            queue.spent(pollingNanos);
             do {
-                begun += beginNext(shift, nowNanos);
-                if (!shift.turn()) {
+                if (!runSlice(shift, endedNanos)) {
                     return;
                 }
-            } while (queue.size() > 0 && (nowNanos = System.nanoTime()) - beganNanos < SLICE_NANOS);
-            http.flush();
-            long sinceNanos = behind ? endedNanos : beganNanos;
-            endedNanos = System.nanoTime();
-            if (begun > 0) {
-                queue.served(begun, endedNanos - sinceNanos);
-            }
+                http.flush();
+                nowNanos = System.nanoTime();
+                queue.spent(nowNanos - endedNanos);
+                endedNanos = nowNanos;
+            } while (queue.size() > 0 && endedNanos - untilNanos < 0);
             tidy(endedNanos);
         }
+    }
+
+    /** Returns false if this thread has lost the lane. */
+    private boolean runSlice(Shift shift, long beganNanos) {
+        long nowNanos = beganNanos;
+        do {
+            beginNext(shift, nowNanos);
+            if (!shift.turn()) {
+                return false;
+            }
+        } while (queue.size() > 0 && (nowNanos = System.nanoTime()) - beganNanos < SLICE_NANOS);
+        return true;
     }
 
     /** Returns false if this thread has lost the lane. */
@@ -195,18 +216,16 @@ public final class HttpLane implements Executor {
         return true;
     }
 
-    /** Returns how many reads it took from the queue. */
-    private int beginNext(Shift shift, long nowNanos) {
+    private void beginNext(Shift shift, long nowNanos) {
         OpenRead read = queue.poll();
         if (read == null || read.isAnswered()) {
-            return 0;
+            return;
         }
         switch (judge(read, nowNanos)) {
             case RUN -> shift.begin(read, nowNanos);
             case WAIT -> heldBack.add(read);
             case REFUSE -> refuseAsStalling(read);
         }
-        return 1;
     }
 
     private SlowReads.Verdict judge(OpenRead read, long nowNanos) {

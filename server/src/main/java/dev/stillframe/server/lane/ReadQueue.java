@@ -12,7 +12,7 @@ final class ReadQueue {
     static final long LONGEST_WAIT_NANOS = 200_000_000;
 
     /** A backlog that has stood for {@link #BURST_NANOS} will not go away, and a long one serves no more than a short one. */
-    static final long OVERLOADED_WAIT_NANOS = 50_000_000;
+    static final long OVERLOADED_WAIT_NANOS = 100_000_000;
 
     private static final long BURST_NANOS = 2_000_000_000;
 
@@ -22,7 +22,7 @@ final class ReadQueue {
     /** One dear read, or one pause, says little about the next. */
     private static final long DEAREST_READ_NANOS = 5_000_000;
 
-    /** The estimate counts only once reads really wait. */
+    /** A read that has waited this long is part of a backlog. */
     private static final long BACKLOG_NANOS = 20_000_000;
 
     /** The estimate follows about this much of the lane's recent work. */
@@ -32,11 +32,15 @@ final class ReadQueue {
     private long recentNanos;
     private long recentReads;
     private long promptAtNanos;
+    private int taken;
 
     boolean isFull(long nowNanos) {
-        if (reads.size() < ALWAYS_ROOM_FOR || nowNanos - reads.element().arrivedNanos <= BACKLOG_NANOS) {
+        boolean few = reads.size() < ALWAYS_ROOM_FOR;
+        if (few || nowNanos - reads.element().arrivedNanos <= BACKLOG_NANOS) {
             promptAtNanos = nowNanos;
-            return false;
+            if (few || recentReads < ALWAYS_ROOM_FOR) {
+                return false;
+            }
         }
         long allowedNanos = nowNanos - promptAtNanos < BURST_NANOS ? LONGEST_WAIT_NANOS : OVERLOADED_WAIT_NANOS;
         return reads.size() * recentNanos >= allowedNanos * recentReads;
@@ -53,17 +57,22 @@ final class ReadQueue {
 
     @Nullable
     OpenRead poll() {
-        return reads.poll();
+        OpenRead read = reads.poll();
+        taken += read == null ? 0 : 1;
+        return read;
     }
 
     int size() {
         return reads.size();
     }
 
-    /** Hears that the lane got through some reads in this time, with all that it did beside them. */
-    void served(int count, long nanos) {
-        recentReads += count;
-        recentNanos += Math.min(nanos, count * DEAREST_READ_NANOS);
+    /** Hears that the lane has worked for this long, on the reads that it has taken since, or on whatever held them up. */
+    void spent(long nanos) {
+        if (taken > 0 || !reads.isEmpty()) {
+            recentNanos += Math.min(nanos, taken > 0 ? taken * DEAREST_READ_NANOS : BACKLOG_NANOS);
+            recentReads += taken;
+            taken = 0;
+        }
         if (recentNanos > MEMORY_NANOS) {
             recentNanos /= 2;
             recentReads = (recentReads + 1) / 2;

@@ -45,8 +45,18 @@ class ReadQueueTest {
     }
 
     @Test
+    void aLargerOneIsCutAtOnce() {
+        offer(1, READS_PER_S);
+        offer(5_000, 1);
+
+        assertThat(refused).isBetween(2_900, 3_100);
+    }
+
+    @Test
     void oneDearReadRefusesNobody() {
-        queue.served(1, 90_000_000);
+        queue.add(new OpenRead(REQUEST, 0, 0, _ -> {}));
+        queue.poll();
+        queue.spent(90_000_000);
         offer(500, 1);
         offer(1, READS_PER_S);
 
@@ -66,7 +76,7 @@ class ReadQueueTest {
             OpenRead read = queue.poll();
             if (read != null) {
                 longestWaitNanos = Math.max(longestWaitNanos, nowNanos - read.arrivedNanos);
-                queue.served(1, READ_NANOS);
+                queue.spent(READ_NANOS);
             }
         }
     }
