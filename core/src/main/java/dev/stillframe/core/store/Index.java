@@ -1,5 +1,6 @@
 package dev.stillframe.core.store;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -77,6 +78,16 @@ final class Index {
         }
         if (stored.length == 1) {
             branch.setNumber(at.leafPlace(), stored[0]);
+            return;
+        }
+        if (branch.count() + stored.length > mostLeavesInBranch()
+                && stored.length <= mostLeavesInBranch()
+                && at.leafPlace() == branch.count() - 1
+                && at.branchPlace() == root.count() - 1) {
+            // A table that grows at its end leaves full branches behind, and need not read their fences again.
+            Branch next = Branch.of(fences.subList(1, fences.size()), stored, 1, prefix.length);
+            Branch full = Objects.requireNonNull(branch.split(at.leafPlace(), fences, new int[] {stored[0]}, prefix.length));
+            root = root.with(at.branchPlace(), List.of(full, next));
             return;
         }
         Branch split = branch.count() + stored.length > mostLeavesInBranch()
