@@ -38,6 +38,9 @@ final class KeyCommand {
                 description = "It may see proofs, traces and exceptions, which reveal what a call read.")
         boolean proofs;
 
+        @Option(names = "--tables", description = "It may read tables whole, and follow their changes.")
+        boolean tables;
+
         @Option(names = "--admin", description = "It may do everything.")
         boolean admin;
 
@@ -47,7 +50,7 @@ final class KeyCommand {
                 throw new ClusterException("--services names no service. Leave it out to allow them all");
             }
             System.out.println(ClientKeys.add(
-                    cluster.open(), name, admin, proofs, readsOnly, services == null ? List.of() : services));
+                    cluster.open(), name, admin, proofs, readsOnly, services == null ? List.of() : services, tables));
             System.err.println(NEXT_STEP);
         }
     }
@@ -68,7 +71,8 @@ final class KeyCommand {
             }
             return (key.readsOnly() ? "reads" : "reads and updates")
                     + (key.services().isEmpty() ? "" : " of " + String.join(", ", key.services()))
-                    + (key.proofs() ? ", with proofs" : "");
+                    + (key.proofs() ? ", with proofs" : "")
+                    + (key.tables() ? ", with tables" : "");
         }
     }
 

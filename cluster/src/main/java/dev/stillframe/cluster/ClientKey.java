@@ -13,9 +13,21 @@ import java.util.List;
  * @param admin whether it may deploy and administer, which includes every other right
  * @param proofs whether it may ask for proofs, which reveal all that a read touched, and so for traces too
  * @param services the services that it may call, or none for all of them
+ * @param tables whether it may read those services' tables whole, and follow their changes
  */
 public record ClientKey(
-        String name, byte[] sha256, boolean admin, boolean proofs, boolean readsOnly, List<String> services) {
+        String name,
+        byte[] sha256,
+        boolean admin,
+        boolean proofs,
+        boolean readsOnly,
+        List<String> services,
+        boolean tables) {
+    /** A key that may not read tables. */
+    public ClientKey(
+            String name, byte[] sha256, boolean admin, boolean proofs, boolean readsOnly, List<String> services) {
+        this(name, sha256, admin, proofs, readsOnly, services, false);
+    }
 
     public static byte[] hash(String key) {
         return Sha256.of(key.getBytes(UTF_8));
@@ -23,6 +35,10 @@ public record ClientKey(
 
     public boolean mayAskForProofs() {
         return admin || proofs;
+    }
+
+    public boolean mayReadTables() {
+        return admin || tables;
     }
 
     public boolean mayUpdate() {

@@ -15,6 +15,17 @@ public final class ClientKeys {
             boolean proofs,
             boolean readsOnly,
             List<String> services) {
+        return add(folder, name, admin, proofs, readsOnly, services, false);
+    }
+
+    public static String add(
+            ClusterFolder folder,
+            String name,
+            boolean admin,
+            boolean proofs,
+            boolean readsOnly,
+            List<String> services,
+            boolean tables) {
         requireName(name);
         services.forEach(ClientKeys::requireName);
         if (admin && (readsOnly || !services.isEmpty())) {
@@ -25,7 +36,7 @@ public final class ClientKeys {
             throw new ClusterException("there is already a key named '" + name + "'");
         }
         String secret = Keys.newBearerKey();
-        var key = new ClientKey(name, ClientKey.hash(secret), admin, proofs, readsOnly, services);
+        var key = new ClientKey(name, ClientKey.hash(secret), admin, proofs, readsOnly, services, tables);
         ClusterFileText.edit(folder, text -> text + ClusterFileText.of(key));
         return secret;
     }

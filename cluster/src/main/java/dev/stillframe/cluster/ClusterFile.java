@@ -95,7 +95,8 @@ public final class ClusterFile {
                     table.flag("admin"),
                     table.flag("proofs"),
                     table.flag("reads_only"),
-                    table.texts("services")));
+                    table.texts("services"),
+                    table.flag("tables")));
             table.done();
         }
         return List.copyOf(keys);

@@ -59,6 +59,7 @@ final class ClusterFileText {
                 + quoted("sha256", HexFormat.of().formatHex(key.sha256()))
                 + ("admin = " + key.admin() + "\n")
                 + ("proofs = " + key.proofs() + "\n")
+                + (key.tables() ? "tables = true\n" : "")
                 + ("reads_only = " + key.readsOnly() + "\n")
                 + key.services().stream()
                         .map(service -> '"' + service + '"')

@@ -12,6 +12,7 @@ import dev.stillframe.core.checkpoint.Checkpoints;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.export.Exports;
 import dev.stillframe.core.host.ServiceLog;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.replica.Status;
@@ -248,6 +249,11 @@ public final class SimulatedCluster {
     /** Begins to drop a removed table or service, without waiting. */
     public void submitDrop(int node, String name, Consumer<Response> done) {
         connect(node, (replica, reply) -> replica.drop(name, reply), done);
+    }
+
+    /** Runs until a request for a table's rows or changes has its response. */
+    public Response export(int node, BiConsumer<Exports, Consumer<Response>> request) {
+        return awaitResponse(done -> connect(node, (replica, reply) -> request.accept(replica.exports(), reply), done));
     }
 
     public void administer(int node, int group, Command command, Consumer<Response> done) {

@@ -112,6 +112,39 @@ class SecuredClusterTest {
     }
 
     @Test
+    void onlyAKeyWithThatRightReadsAndFollowsATable() {
+        Path path = cluster.folder().path();
+        String[] caller = {
+            "Authorization",
+            "Bearer " + ClientKeys.add(ClusterFolder.open(path), "caller", false, true, false, List.of())
+        };
+        String[] follower = {
+            "Authorization",
+            "Bearer " + ClientKeys.add(ClusterFolder.open(path), "follower", false, false, true, List.of("cell"), true)
+        };
+        String table = "/v1/tables/cell/values/";
+        eventually(
+                "the key works", () -> cluster.get(0, table + "rows", follower).statusCode() == 200);
+        String token = Result.of(cluster.get(0, table + "changes", follower))
+                .body()
+                .get("token")
+                .asText();
+
+        cluster.succeed(0, "update/cell-0/put", PUT, caller);
+
+        eventually(
+                "the change comes",
+                () -> Result.of(cluster.get(0, table + "changes?token=" + token, follower))
+                        .body()
+                        .at("/changes/0/shard")
+                        .asText()
+                        .equals("cell-0"));
+        assertThat(cluster.get(0, table + "rows", caller).statusCode()).isEqualTo(403);
+        assertThat(cluster.get(0, "/v1/tables/other/rows/rows", follower).statusCode())
+                .isEqualTo(403);
+    }
+
+    @Test
     void aKeyCoversItsServicesShardsButNoServiceThatIsNamedLikeOne() throws IOException {
         cluster.admin().deploy(TestJars.compile("""
                 @Application(name = "shop", services = {Api.class, Next.class}) class Shop {}

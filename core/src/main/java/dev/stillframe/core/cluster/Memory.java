@@ -78,7 +78,7 @@ public final class Memory {
         long log = settings.checkpointDistanceBytes(settings.heapShareBytes(Limit.STATE_HEAP_PERCENT))
                 + (Settings.LOG_TAIL_UNITS + Settings.UNCOMMITTED_UNITS) * settings.logUnitBytes();
         return recent
-                + settings.heapBytes() / 100 * Settings.STORE_HEAP_PERCENT
+                + settings.heapBytes() / 100 * (Settings.STORE_HEAP_PERCENT + Settings.CHANGES_HEAP_PERCENT)
                 + log
                 + settings.heapBytes() / 100 * COLLECTOR_PERCENT;
     }

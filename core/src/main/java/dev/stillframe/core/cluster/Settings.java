@@ -8,7 +8,10 @@ public final class Settings {
     public static final int UNCOMMITTED_UNITS = 16;
 
     /** The share of a voter's heap for the branches of its store, whose rows lie outside the heap. */
-    public static final int STORE_HEAP_PERCENT = 15;
+    public static final int STORE_HEAP_PERCENT = 13;
+
+    /** The share for the recent changes that clients may follow. */
+    public static final int CHANGES_HEAP_PERCENT = 2;
 
     private static final int LEAST_GROUP_ROOM = 64;
     private static final int LEAST_NODE_ROOM = 512;

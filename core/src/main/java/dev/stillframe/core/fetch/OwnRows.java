@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The certified state of a node's own group. */
 public record OwnRows(Ledger ledger, BooleanSupplier serving, BooleanSupplier inTouch) {
-    @Nullable
-    AppliedBlock at(long frame) {
+    public @Nullable AppliedBlock at(long frame) {
         return serving.getAsBoolean() ? ledger.atFrame(frame) : null;
     }
 

@@ -16,6 +16,8 @@ public enum Tag {
     TABLE_SIZES,
     ASK_PIECE,
     PROVEN_PIECE,
+    ASK_EXPORT,
+    EXPORTED,
     PROPOSAL,
     FINDING,
     SUSPICION,

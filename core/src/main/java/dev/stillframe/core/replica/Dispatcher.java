@@ -1,6 +1,7 @@
 package dev.stillframe.core.replica;
 
 import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.export.Exported;
 import dev.stillframe.core.feed.Blocks;
 import dev.stillframe.core.feed.ProvenPiece;
 import dev.stillframe.core.feed.TableSizes;
@@ -62,6 +63,7 @@ final class Dispatcher {
             case BLOCKS -> protocols.feeds.receive(from, Blocks.read(in));
             case TABLE_SIZES -> protocols.feeds.receive(from, TableSizes.read(in));
             case PROVEN_PIECE -> protocols.feeds.receive(from, ProvenPiece.read(in));
+            case EXPORTED -> protocols.exports.receive(from, Exported.read(in));
             case ATTEST -> protocols.proofs.receive(from, Attest.read(in));
             case ATTESTED -> protocols.proofs.receive(from, Attested.read(in));
             case SETTLED -> protocols.submissions.receive(Settled.read(in));

@@ -1,6 +1,7 @@
 package dev.stillframe.core.replica;
 
 import dev.stillframe.core.catalog.Catalogs;
+import dev.stillframe.core.export.Exports;
 import dev.stillframe.core.feed.Feeds;
 import dev.stillframe.core.fetch.Fetches;
 import dev.stillframe.core.fetch.OwnRows;
@@ -44,6 +45,7 @@ final class Protocols {
 
     final Reads reads;
     final Proofs proofs;
+    final Exports exports;
 
     final Survey survey;
 
@@ -71,6 +73,7 @@ final class Protocols {
             knowsCodeAt = voter.ledger::hasSealed;
         }
         this.updates = new Updates(node, serviceJobs, knowsCodeAt, catalogs, frames, tokens, submissions);
+        this.exports = new Exports(node, frames, catalogs, tokens);
         this.proofs = new Proofs(node, own, tokens);
         this.reads = new Reads(node, new Reads.Parts(store, frames, fetches, catalogs, submissions, proofs, own));
     }

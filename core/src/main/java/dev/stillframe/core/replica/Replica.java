@@ -13,6 +13,7 @@ import dev.stillframe.core.cluster.Memory;
 import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.consensus.Raft;
+import dev.stillframe.core.export.Exports;
 import dev.stillframe.core.host.Disk;
 import dev.stillframe.core.host.Host;
 import dev.stillframe.core.metrics.Counter;
@@ -210,6 +211,7 @@ public final class Replica {
             voter.replication.absorb(protocols.reads.inquiries());
             voter.feedServer.turn();
             voter.rowServer.turn();
+            voter.exportServer.turn();
             voter.pins.turn();
         }
         protocols.feeds.turn();
@@ -225,6 +227,7 @@ public final class Replica {
         protocols.updates.turn();
 
         protocols.proofs.turn();
+        protocols.exports.turn();
 
         protocols.submissions.turn();
         node.timers().refresh();
@@ -279,6 +282,11 @@ public final class Replica {
     /** Gives out states for backups. */
     public Pins pins() {
         return voter().pins;
+    }
+
+    /** Gives out tables' rows and changes. */
+    public Exports exports() {
+        return protocols.exports;
     }
 
     public Survey survey() {

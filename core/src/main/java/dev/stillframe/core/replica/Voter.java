@@ -1,6 +1,7 @@
 package dev.stillframe.core.replica;
 
 import dev.stillframe.core.backup.Pins;
+import dev.stillframe.core.export.ExportServer;
 import dev.stillframe.core.feed.FeedServer;
 import dev.stillframe.core.feed.TableServer;
 import dev.stillframe.core.fetch.OwnRows;
@@ -21,6 +22,7 @@ final class Voter {
     final FeedServer feedServer;
     final TableServer tableServer;
     final RowServer rowServer;
+    final ExportServer exportServer;
     final Pins pins;
 
     Voter(Node node, ServiceJobs jobs, Leaders leaders, Horizon horizon, Frames frames) throws IOException {
@@ -30,6 +32,7 @@ final class Voter {
         this.feedServer = new FeedServer(node, ledger, horizon, replication::isServing);
         this.tableServer = new TableServer(node, ledger, replication::isServing);
         this.rowServer = new RowServer(node, ledger, horizon, replication::isServing);
+        this.exportServer = new ExportServer(node, rows, ledger, replication.catalogs, horizon::isInTouch);
         this.pins = new Pins(node, ledger, frames, replication::isServing);
     }
 }

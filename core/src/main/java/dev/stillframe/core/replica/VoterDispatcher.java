@@ -4,6 +4,7 @@ import dev.stillframe.core.certify.Ping;
 import dev.stillframe.core.certify.Pulse;
 import dev.stillframe.core.certify.Report;
 import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.export.AskExport;
 import dev.stillframe.core.feed.AskPiece;
 import dev.stillframe.core.feed.Subscribe;
 import dev.stillframe.core.fetch.Fetch;
@@ -46,6 +47,7 @@ final class VoterDispatcher {
             }
             case FETCH -> voter.rowServer.fetch(from, Fetch.read(in));
             case SUBSCRIBE -> voter.feedServer.receive(from, Subscribe.read(in));
+            case ASK_EXPORT -> voter.exportServer.receive(from, AskExport.read(in));
             case ASK_TABLES -> voter.tableServer.list(from);
             case ASK_PIECE -> voter.tableServer.receive(from, AskPiece.read(in));
             case FORWARD -> {

@@ -34,6 +34,7 @@ final class VoterStatuses {
 
         gauges.put("feed_subscribers", (long) voter.feedServer.subscribers());
         gauges.put("waiting_fetches", (long) voter.rowServer.count());
+        gauges.put("change_log_bytes", voter.exportServer.logBytes());
         gauges.put("state_bytes", ledger.newestState().bytes());
         gauges.put("snapshots", ledger.tip().height() - ledger.oldest().height() + 1);
         gauges.put("unapplied_bytes", ledger.unappliedBytes());

@@ -1,9 +1,9 @@
 package dev.stillframe.core.store;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +86,8 @@ final class Index {
                 && at.branchPlace() == root.count() - 1) {
             // A table that grows at its end leaves full branches behind, and need not read their fences again.
             Branch next = Branch.of(fences.subList(1, fences.size()), stored, 1, prefix.length);
-            Branch full = Objects.requireNonNull(branch.split(at.leafPlace(), fences, new int[] {stored[0]}, prefix.length));
+            Branch full =
+                    Objects.requireNonNull(branch.split(at.leafPlace(), fences, new int[] {stored[0]}, prefix.length));
             root = root.with(at.branchPlace(), List.of(full, next));
             return;
         }

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the method and the numbers in a request's head, and throws a {@link Refusal} if they are wrong. */
 final class Heads {
@@ -32,10 +33,15 @@ final class Heads {
     }
 
     static long parameter(HttpRequest head, String name, long min, long max, long ifAbsent) {
+        String text = text(head, name);
+        return text == null ? ifAbsent : number(name, text, min, max);
+    }
+
+    static @Nullable String text(HttpRequest head, String name) {
         try {
             List<String> values =
                     new QueryStringDecoder(head.uri()).parameters().get(name);
-            return values == null ? ifAbsent : number(name, values.getLast(), min, max);
+            return values == null ? null : values.getLast();
         } catch (IllegalArgumentException _) {
             throw new Refusal(Code.BAD_REQUEST, "the query has a malformed percent escape");
         }

@@ -26,6 +26,7 @@ public final class Routes implements Function<HttpRequest, Route> {
     private final CallRoute calls;
     private final Reports reports;
     private final AdminRoutes admin;
+    private final ReplicaGuard replica;
 
     public Routes(Shared shared, HttpLane lane) {
         this.crossing = new Crossing(lane, shared.replicaThread);
@@ -33,6 +34,7 @@ public final class Routes implements Function<HttpRequest, Route> {
         this.calls = new CallRoute(shared, lane, crossing);
         this.reports = shared.reports;
         this.admin = shared.admin;
+        this.replica = shared.replica;
     }
 
     @Override
@@ -56,6 +58,9 @@ public final class Routes implements Function<HttpRequest, Route> {
         if (path.startsWith("/v1/admin/")) {
             access.requireAdmin(head.headers());
             return admin.route(path, head);
+        }
+        if (path.startsWith(TableRoutes.PATH)) {
+            return TableRoutes.route(path, head, access.caller(head.headers()), replica);
         }
         if (path.startsWith(CONSOLE)) {
             return get(head, (_, done) -> reports.consoleFile(path.substring(CONSOLE.length()), done));

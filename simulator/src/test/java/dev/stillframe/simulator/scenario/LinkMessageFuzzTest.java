@@ -143,6 +143,7 @@ class LinkMessageFuzzTest {
                 Tag.RESHARD,
                 new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), decision.toBytes()))));
         cluster.machine(0).replica().survey().poll();
+        cluster.export(0, (exports, done) -> exports.rows("back", "rows", null, null, done));
         Machine blank = cluster.machine(3 + (cluster.awaitLeader(1).node() + 1) % 3);
         int trailing = (cluster.awaitLeader(0).node() + 1) % 3;
         cluster.network().add(LinkFault.lag(cluster.nodes(node -> node < 3), Set.of(trailing), 3_000_000));

@@ -12,6 +12,7 @@ import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.export.Exports;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.submit.Command;
 import dev.stillframe.simulator.LinkFault;
@@ -21,6 +22,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** A simulated cluster of groups of three, with one little application on it, and short ways to call that. */
 final class Stage {
@@ -219,6 +222,12 @@ final class Stage {
         Reply reply = new Reply();
         cluster.administer(node, group, command, response -> reply.response = response);
         return await(reply);
+    }
+
+    Reply export(int node, BiConsumer<Exports, Consumer<Response>> request) {
+        Reply reply = new Reply();
+        reply.response = cluster.export(node, request);
+        return reply;
     }
 
     List<String> warnings() {
