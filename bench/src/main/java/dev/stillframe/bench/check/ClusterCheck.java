@@ -18,7 +18,11 @@ import dev.stillframe.bench.tally.Findings;
 import dev.stillframe.bench.tally.Scorer;
 import dev.stillframe.bench.tally.Tally;
 import dev.stillframe.cluster.ClusterException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,6 +33,7 @@ public final class ClusterCheck {
     private final Plan plan;
     private final Evidence evidence;
     private final Findings findings = new Findings();
+    private final boolean anyMoved;
     private final History history;
     private final Post post;
     private final Acknowledgements acknowledgements;
@@ -37,9 +42,10 @@ public final class ClusterCheck {
     private ClusterCheck(Plan plan, Recording recording, Evidence evidence) {
         this.plan = plan;
         this.evidence = evidence;
-        history = new History(plan.market());
+        anyMoved = groups().parallel().anyMatch(this::tellsOfAMove);
+        history = new History(plan.market(), evidence.groups(), anyMoved);
         post = new Post(plan.market().layout(), findings::add);
-        acknowledgements = new Acknowledgements(plan.market().layout().groups());
+        acknowledgements = new Acknowledgements(evidence.groups());
         updates = new UpdateCheck(plan, recording.updates(), findings, acknowledgements);
     }
 
@@ -48,9 +54,9 @@ public final class ClusterCheck {
     }
 
     private Checked judge(List<Ledger> reads) {
-        List<Order> orders = IntStream.range(0, plan.market().layout().groups())
-                .parallel()
-                .mapToObj(this::replay)
+        Stream<List<Integer>> together = anyMoved ? Stream.of(groups().boxed().toList()) : groups().mapToObj(List::of);
+        List<Order> orders = together.parallel()
+                .map(this::replay)
                 .flatMap(replay -> replay.orders().values().stream().flatMap(List::stream))
                 .toList();
         post.close();
@@ -64,12 +70,48 @@ public final class ClusterCheck {
         return new Checked(tally, findings, slowestOrderMicros);
     }
 
-    private Replay replay(int group) {
-        GroupHistory rows = history.group(group);
-        Replay replay = new Replay(plan.market(), rows, post);
+    private IntStream groups() {
+        return IntStream.range(0, evidence.groups());
+    }
+
+    private boolean tellsOfAMove(int group) {
         try (Stream<String> lines = evidence.log(group)) {
-            lines.forEachOrdered(line -> replayBlock(group, parse(group, line), replay));
+            return lines.anyMatch(line -> line.contains("\"placement\":"));
         }
+    }
+
+    /** Replays the logs of groups that share their rows, in the order of the stamps. */
+    private Replay replay(List<Integer> groups) {
+        Replay replay = new Replay(plan.market(), history, groups.getFirst(), post);
+        List<Stream<String>> logs = groups.stream().map(evidence::log).toList();
+        try {
+            var next = new PriorityQueue<Next>(Comparator.comparingLong(Next::stamp));
+            for (int i = 0; i < logs.size(); i++) {
+                Next.offer(groups.get(i), logs.get(i).iterator(), next);
+            }
+            for (Next first = next.poll(); first != null; first = next.poll()) {
+                replayBlock(first.group(), first.block(), replay);
+                Next.offer(first.group(), first.rest(), next);
+            }
+        } finally {
+            logs.forEach(Stream::close);
+        }
+        groups.forEach(this::checkReportedStamps);
+        return replay;
+    }
+
+    /** A group's next block. */
+    private record Next(int group, long stamp, JsonNode block, Iterator<String> rest) {
+        static void offer(int group, Iterator<String> lines, Collection<Next> queue) {
+            if (lines.hasNext()) {
+                JsonNode block = parse(group, lines.next());
+                queue.add(new Next(group, block.path("stamp").asLong(), block, lines));
+            }
+        }
+    }
+
+    private void checkReportedStamps(int group) {
+        GroupHistory rows = history.group(group);
         evidence.reportedStamps(group).forEach((height, stamp) -> {
             long logged = rows.stampAt(height);
             if (logged != GroupHistory.NO_STAMP && logged != stamp) {
@@ -77,7 +119,6 @@ public final class ClusterCheck {
                 findings.add(new Wrong(Flaw.BROKEN_LOG, problem.formatted(group, height, stamp, logged)));
             }
         });
-        return replay;
     }
 
     private void replayBlock(int group, JsonNode block, Replay replay) {
@@ -85,6 +126,7 @@ public final class ClusterCheck {
         findings.holds(
                 () -> history.group(group).begin(height, block.path("stamp").asLong()),
                 () -> "g" + group + " at height " + height);
+        history.group(group).hear(block);
         for (Entry entry : Entry.of(group, block)) {
             if (replay.concerns(entry)) {
                 findings.holds(() -> replay.apply(entry), entry::describe);

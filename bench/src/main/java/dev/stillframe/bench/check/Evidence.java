@@ -5,6 +5,9 @@ import java.util.stream.Stream;
 
 /** What the cluster has to show for a run. */
 public interface Evidence {
+    /** One more than the highest number that a group has had. */
+    int groups();
+
     /** A group's blocks as JSON lines, from the first that was followed, which may be from an earlier run. */
     Stream<String> log(int group);
 

@@ -35,7 +35,7 @@ public record Stocktake(ClusterFolder cluster, AdminClient admin, PrintWriter pr
      * several workloads can share a fill.
      */
     public Market prepare(Workload workload, OptionalInt spread, boolean mayFill) {
-        Layout layout = new Layout(cluster.config().topology().groups(), deploy(spread, mayFill));
+        Layout layout = new Layout(cluster.config().topology().foundingGroups(), deploy(spread, mayFill));
         Receipt receipt = readReceipt();
         if (receipt != null && !receipt.data().equals(workload.data())) {
             throw new ClusterException(

@@ -38,10 +38,6 @@ final class Follower {
         return position;
     }
 
-    LogFile file() {
-        return file;
-    }
-
     /** The stretches that no replica still had, and that may have held updates. */
     List<String> gaps() {
         return gaps;

@@ -3,15 +3,20 @@ package dev.stillframe.bench.log;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.ClusterFile;
+import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.NodeStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -20,31 +25,68 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Follows all the groups of a cluster, from its creation until it is closed. */
+/** Follows all the groups of a cluster, from its creation until it is closed, and any that are added meanwhile. */
 public final class Logs implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofMillis(200);
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private final AdminClient admin;
-    private final ClusterConfig config;
+    private final Path folder;
+    private final int generator;
+    private final Duration interval;
     private final FileChannel lock;
-    private final List<Follower> followers;
+    private final Map<Integer, Follower> followers = new ConcurrentSkipListMap<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private volatile ClusterConfig config;
     private volatile boolean closed;
     private volatile boolean paused;
     private volatile @Nullable RuntimeException failure;
 
     /** The generators of one run turn to different replicas, and the more there are, the less often each asks. */
-    public Logs(AdminClient admin, ClusterConfig config, Path folder, int generator, int generators) {
+    public Logs(AdminClient admin, ClusterFolder cluster, Path folder, int generator, int generators) {
         this.admin = admin;
-        this.config = config;
+        this.config = cluster.config();
+        this.folder = folder;
+        this.generator = generator;
+        this.interval = INTERVAL.multipliedBy(Math.clamp(generators / 4, 1, 5));
         lock = lock(folder);
-        followers = IntStream.range(0, config.topology().groups())
-                .mapToObj(group -> new Follower(
-                        admin, config.membersOf(group), new LogFile(folder.resolve("g" + group)), generator + 1))
-                .toList();
-        Duration interval = INTERVAL.multipliedBy(Math.clamp(generators / 4, 1, 5));
-        followers.forEach(follower -> threads.execute(() -> follow(follower, interval)));
+        followNewGroups();
+        threads.execute(() -> watch(cluster.path()));
+    }
+
+    private void followNewGroups() {
+        for (int group : config.topology().groupNumbers()) {
+            if (!followers.containsKey(group)) {
+                var follower = new Follower(admin.with(config), config.membersOf(group), fileOf(group), generator + 1);
+                followers.put(group, follower);
+                threads.execute(() -> follow(follower));
+            }
+        }
+    }
+
+    private void watch(Path cluster) {
+        Path file = cluster.resolve(ClusterFile.NAME);
+        try {
+            for (Object seen = null; !closed; LockSupport.parkNanos(INTERVAL.toNanos())) {
+                Object changed = Files.getLastModifiedTime(file);
+                if (!changed.equals(seen)) {
+                    seen = changed;
+                    config = ClusterFolder.open(cluster).config();
+                    followNewGroups();
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            failure = new ClusterException("cannot follow " + file, e);
+        }
+    }
+
+    private LogFile fileOf(int group) {
+        return new LogFile(folder.resolve("g" + group));
+    }
+
+    /** One more than the highest number that a group has had. */
+    public int groups() {
+        return config.topology().groups();
     }
 
     /** Waits until every group has been copied up to now, and returns their heights. */
@@ -52,7 +94,11 @@ public final class Logs implements AutoCloseable {
         if (!reach(clusterStamp())) {
             throw new ClusterException("the log of " + laggard() + " stands still. See `stillframe status`");
         }
-        return positions().mapToLong(Follower.Position::height).toArray();
+        return IntStream.range(0, groups())
+                .mapToLong(group -> followers.containsKey(group)
+                        ? followers.get(group).position().height()
+                        : Long.MAX_VALUE)
+                .toArray();
     }
 
     /** Asks the replicas for nothing until {@link #awaitQuiet}. They must keep their blocks for that long. */
@@ -79,12 +125,14 @@ public final class Logs implements AutoCloseable {
     }
 
     public List<String> gaps() {
-        return followers.stream().flatMap(follower -> follower.gaps().stream()).toList();
+        return followers.values().stream()
+                .flatMap(follower -> follower.gaps().stream())
+                .toList();
     }
 
     /** A group's lines, for the caller to close. */
     public Stream<String> lines(int group) {
-        return followers.get(group).file().lines();
+        return Files.exists(fileOf(group).path()) ? fileOf(group).lines() : Stream.empty();
     }
 
     @Override
@@ -113,7 +161,7 @@ public final class Logs implements AutoCloseable {
         }
     }
 
-    private void follow(Follower follower, Duration interval) {
+    private void follow(Follower follower) {
         try {
             while (!closed) {
                 if (paused || !follower.step()) {
@@ -126,7 +174,7 @@ public final class Logs implements AutoCloseable {
     }
 
     private long clusterStamp() {
-        return admin.status(config.membersOf(0)).stream()
+        return admin.status(config.membersOf(config.topology().groupNumbers().getFirst())).stream()
                 .map(NodeStatus::json)
                 .mapToLong(status -> status.path("stamp").asLong())
                 .reduce(1, Math::max);
@@ -160,11 +208,19 @@ public final class Logs implements AutoCloseable {
     }
 
     private Stream<Follower.Position> positions() {
-        return followers.stream().map(Follower::position);
+        return live().map(follower -> follower.getValue().position());
+    }
+
+    private Stream<Map.Entry<Integer, Follower>> live() {
+        return followers.entrySet().stream()
+                .filter(follower -> config.topology().hasGroup(follower.getKey()));
     }
 
     private String laggard() {
-        List<Long> stamps = positions().map(Follower.Position::stamp).toList();
-        return "g" + stamps.indexOf(Collections.min(stamps));
+        return "g"
+                + live().min(Comparator.comparingLong(
+                                follower -> follower.getValue().position().stamp()))
+                        .orElseThrow()
+                        .getKey();
     }
 }

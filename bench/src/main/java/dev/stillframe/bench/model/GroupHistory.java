@@ -1,25 +1,45 @@
 package dev.stillframe.bench.model;
 
 import com.carrotsearch.hppc.LongArrayList;
-import com.carrotsearch.hppc.LongObjectHashMap;
-import dev.stillframe.bench.market.Market;
-import dev.stillframe.bench.market.Table;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.bench.market.Layout;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** One group's stamps and rows at every height that its log shows. One thread writes it, and then many read. */
+/** One group's stamp at every height that its log shows, and where it believed the shards to lie. One thread writes it, and then many read. */
 public final class GroupHistory {
     public static final long NO_STAMP = -1;
 
-    private final Market market;
     private final LongArrayList heights = new LongArrayList();
     private final LongArrayList stamps = new LongArrayList();
-    private final LongObjectHashMap<Versions> changed = new LongObjectHashMap<>();
+    private final TreeMap<Long, Layout> layouts = new TreeMap<>();
 
-    GroupHistory(Market market) {
-        this.market = market;
+    GroupHistory(Layout first) {
+        layouts.put(Long.MIN_VALUE, first);
     }
 
-    /** Moves on to a block. Changes belong to it until the next. */
+    /** Takes the group's new word on the shards, if the block that has just begun has one. */
+    public void hear(JsonNode block) {
+        if (block.has("placement")) {
+            Map<String, Integer> moved = new HashMap<>();
+            Map<String, Integer> resharded = new HashMap<>();
+            block.path("placement")
+                    .forEachEntry((shard, group) ->
+                            moved.put(shard, Integer.parseInt(group.asText().substring(1))));
+            block.path("resharded").forEachEntry((service, count) -> resharded.put(service, count.asInt()));
+            layouts.put(
+                    stamps.get(stamps.size() - 1),
+                    layouts.firstEntry().getValue().changed(moved, resharded));
+        }
+    }
+
+    Layout layoutAt(long stamp) {
+        return layouts.floorEntry(stamp).getValue();
+    }
+
+    /** Moves on to a block.  */
     public void begin(long height, long stamp) {
         boolean rises = stamps.isEmpty() || stamp > stamps.get(stamps.size() - 1);
         heights.add(height);
@@ -29,41 +49,8 @@ public final class GroupHistory {
         }
     }
 
-    /** The newest height, or 0. */
-    public long height() {
-        return heights.isEmpty() ? 0 : heights.get(heights.size() - 1);
-    }
-
     public long stampAt(long height) {
         int index = Arrays.binarySearch(heights.buffer, 0, heights.size(), height);
         return index < 0 ? NO_STAMP : stamps.get(index);
-    }
-
-    long[] get(Table table, int id) {
-        return at(table, id, Long.MAX_VALUE);
-    }
-
-    long[] at(Table table, int id, long height) {
-        Versions versions = changed.get(key(table, id));
-        long[] row = versions == null ? null : versions.at(height);
-        return row == null ? market.firstRow(table, id) : row;
-    }
-
-    long[] put(Table table, int id, long... row) {
-        Versions versions = changed.get(key(table, id));
-        if (versions == null) {
-            versions = new Versions();
-            changed.put(key(table, id), versions);
-        }
-        versions.put(height(), row);
-        return row;
-    }
-
-    boolean isUntouched() {
-        return changed.isEmpty();
-    }
-
-    private static long key(Table table, int id) {
-        return (long) id << 3 | table.ordinal();
     }
 }

@@ -1,11 +1,15 @@
 package dev.stillframe.bench.model;
 
 import dev.stillframe.bench.load.Heights;
+import dev.stillframe.bench.market.Layout;
 import dev.stillframe.bench.market.Market;
+import dev.stillframe.bench.market.Service;
 import dev.stillframe.bench.market.Shard;
 import dev.stillframe.bench.market.Table;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Every state that the cluster's groups passed through. */
@@ -14,12 +18,23 @@ public final class History {
 
     private final Market market;
     private final List<GroupHistory> groups;
+    private final List<RowHistory> rows;
 
-    public History(Market market) {
+    /** If any shard has moved, all groups share their rows, and must be replayed by one thread in the order of the stamps. */
+    public History(Market market, int groupCount, boolean anyMoved) {
         this.market = market;
-        this.groups = Stream.generate(() -> new GroupHistory(market))
-                .limit(market.layout().groups())
+        this.groups = Stream.generate(() -> new GroupHistory(market.layout()))
+                .limit(groupCount)
                 .toList();
+        this.rows = anyMoved
+                ? Collections.nCopies(groupCount, new RowHistory(market))
+                : Stream.generate(() -> new RowHistory(market))
+                        .limit(groupCount)
+                        .toList();
+    }
+
+    RowHistory rows(int group) {
+        return rows.get(group);
     }
 
     public GroupHistory group(int group) {
@@ -38,7 +53,7 @@ public final class History {
             named[group] = heights.height(i);
             requireInFrame(group, named[group], frame);
         }
-        return new Still(named);
+        return new Still(named, frame);
     }
 
     private void requireInFrame(int group, long height, long frame) {
@@ -57,28 +72,43 @@ public final class History {
 
     private final class Still implements Rows {
         private final long[] named;
+        private final long frame;
+        private final Layout[] layouts;
 
-        Still(long[] named) {
+        Still(long[] named, long frame) {
             this.named = named;
+            this.frame = frame;
+            this.layouts = groups.stream().map(group -> group.layoutAt(frame)).toArray(Layout[]::new);
         }
 
         @Override
         public long[] get(Table table, int id) {
-            int group = namedGroupOf(market.layout().shardOf(table.service(), id));
-            return group(group).at(table, id, named[group]);
+            return rows(holderOf(layout -> layout.shardOf(table.service(), id))).at(table, id, frame);
+        }
+
+        @Override
+        public void called(Service service, int key) {
+            holderOf(layout -> layout.shardOf(service, key));
         }
 
         @Override
         public void called(Shard shard) {
-            namedGroupOf(shard);
+            holderOf(_ -> shard);
         }
 
-        private int namedGroupOf(Shard shard) {
-            int group = market.layout().groupOf(shard);
-            if (named[group] == UNNAMED) {
-                throw new Wrong(Flaw.MIXED_HEIGHTS, "no height is named for g" + group + ", of " + shard.name());
+        /** A named group that, by its own word, has the shard. */
+        private int holderOf(Function<Layout, Shard> shard) {
+            int first = market.layout().groupOf(shard.apply(market.layout()));
+            for (int step = 0; step < named.length; step++) {
+                int group = (first + step) % named.length;
+                if (named[group] != UNNAMED && layouts[group].groupOf(shard.apply(layouts[group])) == group) {
+                    return group;
+                }
             }
-            return group;
+            throw new Wrong(
+                    Flaw.MIXED_HEIGHTS,
+                    "no height is named for the group of "
+                            + shard.apply(market.layout()).name());
         }
     }
 }

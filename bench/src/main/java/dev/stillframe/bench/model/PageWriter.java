@@ -182,7 +182,8 @@ public final class PageWriter {
     }
 
     private void call(Service service, int key) {
-        call(market.layout().shardOf(service, key));
+        subReads++;
+        rows.called(service, key);
     }
 
     private void call(Shard shard) {

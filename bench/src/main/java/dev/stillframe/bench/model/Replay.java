@@ -1,5 +1,6 @@
 package dev.stillframe.bench.model;
 
+import dev.stillframe.bench.market.Layout;
 import dev.stillframe.bench.market.Market;
 import dev.stillframe.bench.market.Service;
 import dev.stillframe.bench.market.Shard;
@@ -18,21 +19,25 @@ public final class Replay {
     private static final String NOTHING = "null";
 
     private final Market market;
-    private final GroupHistory rows;
+    private final History history;
+    private final RowHistory rows;
     private final Post post;
-    private final Map<String, Shard> shards = new HashMap<>();
+    private final Map<String, Boolean> concerns = new HashMap<>();
     private final Map<Integer, List<Order>> orders = new HashMap<>();
 
-    public Replay(Market market, GroupHistory rows, Post post) {
+    /** It is for one group, and any that share its rows. */
+    public Replay(Market market, History history, int group, Post post) {
         this.market = market;
-        this.rows = rows;
+        this.history = history;
+        this.rows = history.rows(group);
         this.post = post;
-        market.layout().shards().forEach(shard -> shards.put(shard.name(), shard));
     }
 
     /** Whether an entry is Quillmarket's at all, and not a deployment or another application's. */
     public boolean concerns(Entry entry) {
-        return shards.containsKey(entry.service());
+        return concerns.computeIfAbsent(
+                entry.service(),
+                name -> Service.named(name.replaceFirst("-\\d+$", "")).isPresent());
     }
 
     /** Each user's orders, oldest first. */
@@ -41,6 +46,7 @@ public final class Replay {
     }
 
     public void apply(Entry entry) {
+        rows.moveTo(entry.stamp());
         if (!entry.isOk()) {
             if (entry.isMessage()) {
                 throw new Wrong(Flaw.WRONG_RESULT, "no message may fail");
@@ -159,16 +165,16 @@ public final class Replay {
     }
 
     private void requireOwner(Entry entry, Service service, int key) {
-        Shard owner = market.layout().shardOf(service, key);
-        int group = market.layout().groupOf(owner);
-        if (!owner.equals(shards.get(entry.service())) || group != entry.group()) {
+        Layout layout = history.group(entry.group()).layoutAt(entry.stamp());
+        Shard owner = layout.shardOf(service, key);
+        int group = layout.groupOf(owner);
+        if (!owner.name().equals(entry.service()) || group != entry.group()) {
             throw new Wrong(Flaw.WRONG_RESULT, "it should have run on " + owner.name() + " in g" + group);
         }
     }
 
     /** The units of a product that the inventory now holds for orders. */
     public static long reserved(Market market, History history, int product) {
-        return history.group(market.layout().groupOf(Service.INVENTORY, product))
-                .get(Table.STOCK, product)[1];
+        return history.rows(market.layout().groupOf(Service.INVENTORY, product)).get(Table.STOCK, product)[1];
     }
 }

@@ -1,5 +1,6 @@
 package dev.stillframe.bench.model;
 
+import dev.stillframe.bench.market.Service;
 import dev.stillframe.bench.market.Shard;
 import dev.stillframe.bench.market.Table;
 
@@ -9,4 +10,7 @@ public interface Rows {
 
     /** Hears that the application calls a shard at this point. */
     void called(Shard shard);
+
+    /** The same, of whichever shard has a key. */
+    void called(Service service, int key);
 }

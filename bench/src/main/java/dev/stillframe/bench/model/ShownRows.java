@@ -2,6 +2,7 @@ package dev.stillframe.bench.model;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.bench.market.Market;
+import dev.stillframe.bench.market.Service;
 import dev.stillframe.bench.market.Shard;
 import dev.stillframe.bench.market.Table;
 import dev.stillframe.bench.workload.PageKind;
@@ -38,6 +39,9 @@ public record ShownRows(Market market, PageKind kind, JsonNode page) implements 
 
     @Override
     public void called(Shard shard) {}
+
+    @Override
+    public void called(Service service, int key) {}
 
     /** The first listing or card of a product that has this field somewhere. */
     private JsonNode showing(int product, String field) {

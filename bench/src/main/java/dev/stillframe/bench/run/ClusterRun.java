@@ -120,7 +120,7 @@ public record ClusterRun(
     }
 
     private Logs follow(Share generator) {
-        return new Logs(admin, folder.config(), stocktake().folder(), generator.index(), generator.of());
+        return new Logs(admin, folder, stocktake().folder(), generator.index(), generator.of());
     }
 
     private long[] resume(Logs logs) {
@@ -160,18 +160,23 @@ public record ClusterRun(
 
     private record Followed(Logs logs, long[] startHeights, Agreement agreement, Caller caller) implements Evidence {
         @Override
+        public int groups() {
+            return logs.groups();
+        }
+
+        @Override
         public Stream<String> log(int group) {
             return logs.lines(group);
         }
 
         @Override
         public long startHeight(int group) {
-            return startHeights[group];
+            return group < startHeights.length ? startHeights[group] : 0;
         }
 
         @Override
         public Map<Long, Long> reportedStamps(int group) {
-            return agreement.stamps(group);
+            return group < startHeights.length ? agreement.stamps(group) : Map.of();
         }
 
         @Override

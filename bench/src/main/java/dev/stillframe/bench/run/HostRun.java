@@ -45,7 +45,8 @@ public record HostRun(ClusterFolder folder, String host, int spread, int heapMb,
             var striker = new Striker(cluster.admin(), folder.config(), cluster, nodes);
             Instant origin = start.plusSeconds(workload.warmupS());
             Strike.write(
-                    record, Schedule.play(workload, origin, new Layout(topology.groups(), spread), striker, progress));
+                    record,
+                    Schedule.play(workload, origin, new Layout(topology.foundingGroups(), spread), striker, progress));
             progress.println("the faults are over, and recorded in " + record + "; serving until interrupted");
             while (!Thread.currentThread().isInterrupted()) {
                 cluster.requireNoUnplannedExit();

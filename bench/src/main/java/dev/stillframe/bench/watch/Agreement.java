@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The digests that replicas have reported. Any two for one height must be equal, and in the end all must share one. */
@@ -64,8 +63,7 @@ public final class Agreement {
 
     /** Waits until each group's replicas have all reported one height that is no older than now. Returns problems. */
     public List<String> awaitConvergence(AdminClient admin) {
-        List<String> problems = IntStream.range(0, topology.groups())
-                .boxed()
+        List<String> problems = topology.groupNumbers().stream()
                 .gather(Gatherers.mapConcurrent(16, (Integer group) -> converge(admin, group)))
                 .flatMap(List::stream)
                 .collect(Collectors.toCollection(ArrayList::new));

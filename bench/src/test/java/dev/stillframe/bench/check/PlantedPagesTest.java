@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.bench.load.Heights;
 import dev.stillframe.bench.load.Reply;
 import dev.stillframe.bench.market.Call;
+import dev.stillframe.bench.market.Service;
+import dev.stillframe.bench.market.Shard;
 import dev.stillframe.bench.market.Table;
 import dev.stillframe.bench.model.Flaw;
 import dev.stillframe.bench.model.Rows;
@@ -41,6 +43,36 @@ class PlantedPagesTest {
         assertThat(checked.findings().examples()).isEmpty();
         assertThat(checked.tally().second(0).count()).isEqualTo(2);
         assertThat(checked.tally().second(0).goodShare()).isEqualTo(1);
+    }
+
+    @Test
+    void aMovedShardKeepsItsRows() {
+        movePrices(5, 6);
+        story.page(8, 0, PAGE, 7, both(7), newPrice);
+        assertThat(story.check().findings().examples()).isEmpty();
+
+        story.page(8, 0, PAGE, 7, both(7), oldPrice);
+        assertCaught(Flaw.WRONG_PAGE);
+    }
+
+    @Test
+    void aFrameInWhichNoGroupHasAShard() {
+        movePrices(7, 5);
+        story.page(8, 0, PAGE, 6, both(6), newPrice);
+        assertCaught(Flaw.MIXED_HEIGHTS);
+    }
+
+    @Test
+    void anUpdateInTheGroupThatItsShardHasLeft() {
+        movePrices(1, 2);
+        assertCaught(Flaw.WRONG_RESULT);
+    }
+
+    private void movePrices(long claimedAt, long releasedAt) {
+        Shard shard = story.market.layout().shardOf(Service.PRICING, 42);
+        int from = story.market.layout().groupOf(shard);
+        story.placed(claimedAt, 1 - from, shard, 1 - from);
+        story.placed(releasedAt, from, shard, 1 - from);
     }
 
     @Test

@@ -40,6 +40,7 @@ final class Story implements Evidence {
     private final Ledger reads = new Ledger();
     private final Ledger updates = new Ledger();
     private final Map<List<?>, List<String>> entries = new HashMap<>();
+    private final Map<List<?>, String> placements = new HashMap<>();
     private int serials;
     private int indexes;
 
@@ -115,19 +116,30 @@ final class Story implements Evidence {
         reads.add(new Visit(call, 0, 0, false, askedAt * BLOCK_MICROS, 0, 3_000, stamp(tokenHeight), reply));
     }
 
+    /** One group's word that a shard lies in another, or in itself. */
+    void placed(long height, int sayer, Shard shard, int group) {
+        placements.put(List.of(sayer, (int) height), ",\"placement\":{\"" + shard.name() + "\":\"g" + group + "\"}");
+    }
+
     Checked check() {
         return ClusterCheck.run(plan, new Recording(List.of(reads), List.of(updates)), this);
     }
 
     @Override
+    public int groups() {
+        return market.layout().groups();
+    }
+
+    @Override
     public Stream<String> log(int group) {
         return IntStream.rangeClosed(1, HEIGHTS)
-                .mapToObj(height -> "{\"height\":%d,\"stamp\":\"%d\",\"updates\":%s,\"messages\":%s}"
+                .mapToObj(height -> "{\"height\":%d,\"stamp\":\"%d\",\"updates\":%s,\"messages\":%s%s}"
                         .formatted(
                                 height,
                                 stamp(height),
                                 listed("updates", group, height),
-                                listed("messages", group, height)));
+                                listed("messages", group, height),
+                                placements.getOrDefault(List.of(group, height), "")));
     }
 
     @Override

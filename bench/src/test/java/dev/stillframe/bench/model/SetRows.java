@@ -1,6 +1,7 @@
 package dev.stillframe.bench.model;
 
 import dev.stillframe.bench.market.Market;
+import dev.stillframe.bench.market.Service;
 import dev.stillframe.bench.market.Shard;
 import dev.stillframe.bench.market.Table;
 import java.util.HashMap;
@@ -28,4 +29,7 @@ public final class SetRows implements Rows {
 
     @Override
     public void called(Shard shard) {}
+
+    @Override
+    public void called(Service service, int key) {}
 }

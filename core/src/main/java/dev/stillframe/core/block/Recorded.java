@@ -104,6 +104,12 @@ public record Recorded(long height, long stamp, byte[] digest, byte[] updates, b
                             shard.getKey(), Topology.groupName(shard.getValue().group()));
                 }
                 out.writeEndObject();
+                out.writeObjectFieldStart("resharded");
+                for (Map.Entry<String, Homes.Count> service :
+                        place.homes().resharded().entrySet()) {
+                    out.writeNumberField(service.getKey(), service.getValue().shards());
+                }
+                out.writeEndObject();
                 return;
             }
         }
