@@ -31,8 +31,9 @@ public final class ShardKeys {
         SortedMap<String, String> chosen = new TreeMap<>(given);
         List<String> problems = new ArrayList<>();
         tables.forEach((table, parts) -> {
-            List<String> fitting =
-                    parts.keySet().stream().filter(part -> parts.get(part) > 0).toList();
+            List<String> fitting = parts.keySet().stream()
+                    .filter(part -> parts.getOrDefault(part, 0) > 0)
+                    .toList();
             List<String> usable = fitting.stream()
                     .filter(part -> !merging || part.startsWith("key"))
                     .toList();
@@ -51,7 +52,7 @@ public final class ShardKeys {
                         + String.join(" or ", usable));
             } else if (!given.containsKey(table)) {
                 usable.stream()
-                        .filter(part -> Math.pow(shards, parts.get(part)) >= ODDS)
+                        .filter(part -> Math.pow(shards, parts.getOrDefault(part, 0)) >= ODDS)
                         .findFirst()
                         .ifPresentOrElse(
                                 part -> chosen.put(table, part),

@@ -82,7 +82,7 @@ public final class ClusterCheck {
 
     /** Replays the logs of groups that share their rows, in the order of the stamps. */
     private Replay replay(List<Integer> groups) {
-        Replay replay = new Replay(plan.market(), history, groups.getFirst(), post);
+        Replay replay = new Replay(history, groups.getFirst(), post);
         List<Stream<String>> logs = groups.stream().map(evidence::log).toList();
         try {
             var next = new PriorityQueue<Next>(Comparator.comparingLong(Next::stamp));

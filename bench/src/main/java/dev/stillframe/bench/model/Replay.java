@@ -18,7 +18,6 @@ public final class Replay {
     private static final int CART_LINES = 10;
     private static final String NOTHING = "null";
 
-    private final Market market;
     private final History history;
     private final RowHistory rows;
     private final Post post;
@@ -26,8 +25,8 @@ public final class Replay {
     private final Map<Integer, List<Order>> orders = new HashMap<>();
 
     /** It is for one group, and any that share its rows. */
-    public Replay(Market market, History history, int group, Post post) {
-        this.market = market;
+    public Replay(History history, int group, Post post) {
+
         this.history = history;
         this.rows = history.rows(group);
         this.post = post;

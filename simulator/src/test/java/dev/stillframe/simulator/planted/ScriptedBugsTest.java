@@ -73,9 +73,9 @@ class ScriptedBugsTest {
                             "A resharding is seen in part by a call with no key",
                             "chain/Question.java",
                             "? callee.siblingFor(read, value) : null;",
-                            "? callee.siblingFor(read, value) : callee;"),
+                            "? callee.siblingFor(read, value) : callee.placement().shardsOf(callee.service()).get(shard.charAt(shard.length() - 1) % 2);"),
                     "ReshardTest",
-                    "aSplitAndAMergeFailNoKeyedCallAndEveryFrameSeesEachRowOnce"),
+                    "whileGroupsDisagreeAKeyFindsItsShardAndACallWithNoKeyTakesALaterFrame"),
             new Case(
                     new PlantedBug(
                             "A replica with no vote counts toward a majority",

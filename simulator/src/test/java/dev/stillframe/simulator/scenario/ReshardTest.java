@@ -8,10 +8,12 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.submit.Command;
+import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -124,6 +126,30 @@ class ReshardTest {
         assertThat(keyed).extracting(Stage.Reply::code).containsOnly("ok");
         assertThat(totals).allMatch(reply -> reply.outcome().matches("unavailable|\\[[26],1000,1000,\\d+]"));
         assertThat(totals).filteredOn(reply -> !reply.code().equals("ok")).hasSizeLessThan(totals.size() / 10);
+    }
+
+    @Test
+    void whileGroupsDisagreeAKeyFindsItsShardAndACallWithNoKeyTakesALaterFrame() {
+        stage.cluster.network().add(LinkFault.lag(Set.of(0, 1, 2), Set.of(3, 4, 5), 60_000));
+        List<Stage.Reply> keyed = new ArrayList<>();
+        List<Stage.Reply> totals = new ArrayList<>();
+        for (int shards : List.of(4, 2)) {
+            reshard("prices", shards, PRICES, () -> {
+                // Other updates keep both groups cutting blocks, or frames would jump over that moment.
+                stage.startUpdate(3, "stock.tick", "{'product':" + random.nextInt(100) + ",'number':1}", null);
+                send("prices.raise", 1000);
+                keyed.add(stage.startRead(random.nextInt(6), "front.cents", random.nextInt(1000)));
+                totals.add(stage.startRead(random.nextInt(6), "front.totals", "{}"));
+            });
+        }
+
+        assertPricesAreWhole(2);
+        assertThat(Stream.concat(keyed.stream(), updates.stream()))
+                .extracting(Stage.Reply::code)
+                .containsOnly("ok");
+        assertThat(totals)
+                .extracting(Stage.Reply::outcome)
+                .allMatch(outcome -> outcome.matches("\\[[24],1000,1000,\\d+]"));
     }
 
     @Test
@@ -240,19 +266,13 @@ class ReshardTest {
     }
 
     private void reshard(String service, int shards, Map<String, String> keys, Runnable load) {
-        for (int round = 0;
-                round % 100 != 0
-                        || !request(service, shards, keys)
-                                .body()
-                                .get("stage")
-                                .asText()
-                                .equals("done");
-                round++) {
+        request(service, shards, keys).body();
+        for (int round = 0; round % 10 != 0 || !stage.warnings().isEmpty(); round++) {
             assertThat(round).isLessThan(10_000);
             load.run();
             stage.runFor(3);
         }
-        stage.cluster.await("every group to finish", () -> stage.warnings().isEmpty());
+        assertThat(request(service, shards, keys).body().get("stage").asText()).isEqualTo("done");
     }
 
     private String refusalOf(String service, int shards, Map<String, String> keys) {
