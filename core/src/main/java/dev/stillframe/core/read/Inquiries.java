@@ -47,7 +47,7 @@ public final class Inquiries {
             if (task != null) {
                 return task.get() instanceof InquiryTask running && running.mayAwait(silent);
             }
-            return node.now() - askedAt > Relays.PATIENCE_MICROS
+            return node.now() - askedAt > RelayTargets.LEAST_PATIENCE_MICROS
                     && node.topology().groupNumbers().stream().anyMatch(silent::test);
         }
     }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.ToIntFunction;
 
 /** Which nodes this one sends its work to. Soft state: being wrong costs time only. */
 final class RelayTargets {
@@ -17,6 +18,20 @@ final class RelayTargets {
         /** {@link Topology#NO_NODE} once there are no more. */
         int next();
     }
+
+    /** How long an answer, and then the word that one is coming, are waited for. */
+    static final long LEAST_PATIENCE_MICROS = 60_000;
+
+    /**
+     * A reader that speaks again within this time was only short of processor. To run its reads on voters, at several
+     * times the cost, would make that worse, so for a while every reader is given longer.
+     */
+    private static final long FALSE_ALARM_MICROS = 1_000_000;
+
+    private static final long WARY_MICROS = 10_000_000;
+
+    /** One read that a node declines says little of the next. */
+    private static final int DECLINES_BEFORE_REST = 4;
 
     /** How long a node that has declined is left alone, and how often a silent one is asked for a sign of life. */
     private static final long REST_MICROS = 100_000;
@@ -35,12 +50,20 @@ final class RelayTargets {
     /** The silent readers that some work would have gone to. */
     private final BitSet missed = new BitSet();
 
+    private final int[] declines;
+
+    /** When each was last taken for silent though its link was up. */
+    private final long[] doubtedAt;
+
+    private long waryUntil;
     private int turn;
     private volatile long readersRestUntil;
 
     RelayTargets(Node node) {
         this.node = node;
         this.underWay = new int[node.settings().nodeRoom()];
+        this.declines = new int[underWay.length];
+        this.doubtedAt = new long[underWay.length];
         this.restsUntil = new long[underWay.length];
     }
 
@@ -56,8 +79,8 @@ final class RelayTargets {
 
     /** Nodes that are unlikely to share this one's trouble: the readers, and then replicas of each other group in turn. */
     Line others() {
-        return limited(MOST_OTHERS, () -> {
-            int reader = bestReader();
+        return limited(MOST_OTHERS, tried -> {
+            int reader = bestReader(tried);
             return reader != Topology.NO_NODE ? reader : nextVoter();
         });
     }
@@ -82,33 +105,54 @@ final class RelayTargets {
             silent.clear(peer);
             restsUntil[peer] = 0;
             readersRestUntil = 0;
+            if (doubtedAt[peer] != 0 && node.now() - doubtedAt[peer] < FALSE_ALARM_MICROS) {
+                waryUntil = node.now() + WARY_MICROS;
+            }
         }
     }
 
-    void declined(int peer) {
-        restsUntil[peer] = node.now() + REST_MICROS;
+    long patienceMicros() {
+        return node.now() < waryUntil ? 4 * LEAST_PATIENCE_MICROS : LEAST_PATIENCE_MICROS;
     }
 
-    void fellSilent(int peer) {
+    void served(int peer) {
+        declines[peer] = 0;
+    }
+
+    void declined(int peer) {
+        declines[peer] = Math.min(DECLINES_BEFORE_REST, declines[peer] + 1);
+        if (declines[peer] == DECLINES_BEFORE_REST || !node.topology().isReader(peer)) {
+            rest(peer);
+        }
+    }
+
+    void fellSilent(int peer, boolean mayBeAlive) {
+        if (!silent.get(peer)) {
+            doubtedAt[peer] = mayBeAlive ? node.now() : 0;
+        }
         silent.set(peer, node.topology().isReader(peer));
-        declined(peer);
+        rest(peer);
     }
 
     /** Gives each silent reader that is due to be asked. It gets no work until it has answered. */
     void forEachToProbe(IntConsumer probe) {
         for (int peer = missed.nextSetBit(0); peer >= 0; peer = missed.nextSetBit(peer + 1)) {
-            declined(peer);
+            rest(peer);
             probe.accept(peer);
         }
         missed.clear();
     }
 
-    private int bestReader() {
+    private void rest(int peer) {
+        restsUntil[peer] = node.now() + REST_MICROS;
+    }
+
+    private int bestReader(List<Integer> tried) {
         List<Integer> readers = node.topology().readers();
         int best = Topology.NO_NODE;
         for (int i = 0; i < readers.size(); i++) {
             int reader = readers.get((node.self() + i) % readers.size());
-            if (reader == node.self() || node.now() < restsUntil[reader]) {
+            if (reader == node.self() || tried.contains(reader) || node.now() < restsUntil[reader]) {
                 continue;
             }
             if (silent.get(reader)) {
@@ -117,7 +161,7 @@ final class RelayTargets {
                 best = reader;
             }
         }
-        if (best == Topology.NO_NODE) {
+        if (best == Topology.NO_NODE && tried.isEmpty()) {
             readersRestUntil = node.now() + REST_MICROS / 4;
         }
         return best;
@@ -151,8 +195,11 @@ final class RelayTargets {
         return best != Topology.NO_NODE && restsUntil[best] <= node.now() ? best : Topology.NO_NODE;
     }
 
-    private static Line limited(int most, Line line) {
-        int[] left = {most};
-        return () -> left[0]-- > 0 ? line.next() : Topology.NO_NODE;
+    private static Line limited(int most, ToIntFunction<List<Integer>> nextAfter) {
+        List<Integer> tried = new ArrayList<>(1);
+        return () -> {
+            tried.add(tried.size() < most ? nextAfter.applyAsInt(tried) : Topology.NO_NODE);
+            return tried.getLast();
+        };
     }
 }

@@ -19,8 +19,6 @@ import java.util.function.Consumer;
  * the same to the next node.
  */
 final class Relays {
-    /** How long an answer, and then the word that one is coming, are waited for. */
-    static final long PATIENCE_MICROS = 60_000;
 
     /** Work with larger arguments stays where it arrived. */
     static final long MOST_ARGUMENT_BYTES = 256 << 10;
@@ -36,6 +34,7 @@ final class Relays {
         final RelayTargets.Line line;
         final Consumer<Outcome> done;
         int target = Topology.NO_NODE;
+        long startedAt;
         long dueAt;
 
         /** Whether its target has been asked, and has not yet said, that it is still at it. */
@@ -91,6 +90,7 @@ final class Relays {
             trip.doubted &= from != trip.target;
         } else if (!(outcome instanceof Outcome.Declined)) {
             nextBatchAt = 0;
+            targets.served(from);
             end(relayed.id(), trip, outcome);
         } else if (from == trip.target) {
             targets.declined(from);
@@ -99,7 +99,7 @@ final class Relays {
     }
 
     void linkDown(int peer) {
-        targets.fellSilent(peer);
+        targets.fellSilent(peer, false);
         for (Trip trip : trips.values()) {
             if (trip.target == peer) {
                 trip.doubted = true;
@@ -136,6 +136,7 @@ final class Relays {
 
     private void start(Trip trip) {
         long id = nextId++;
+        trip.startedAt = node.now();
         trips.put(id, trip);
         tryNext(id, trip);
     }
@@ -147,12 +148,12 @@ final class Relays {
             String why = call.service() + "." + call.method() + " missed its deadline, waiting for " + target;
             end(id, trip, Outcome.refused(new Failure(Code.DEADLINE, why)));
         } else if (trip.doubted) {
-            targets.fellSilent(trip.target);
+            targets.fellSilent(trip.target, true);
             tryNext(id, trip);
         } else {
             trip.doubted = true;
             node.send(trip.target, new Relay(id, 0, null));
-            dueAt(trip, node.now() + PATIENCE_MICROS);
+            dueAt(trip, node.now() + patienceFor(trip));
         }
     }
 
@@ -164,7 +165,7 @@ final class Relays {
         }
         long leftMicros = Math.max(0, trip.deadlineAt - node.now());
         trip.doubted = false;
-        dueAt(trip, node.now() + PATIENCE_MICROS);
+        dueAt(trip, node.now() + patienceFor(trip));
         node.send(trip.target, new Relay(id, leftMicros - Math.min(RETURN_MICROS, leftMicros / 8), trip.work));
         if (trip.work instanceof Work.Read) {
             node.counters().increment(Counter.READS_RELAYED);
@@ -175,6 +176,12 @@ final class Relays {
         trips.remove(id);
         aim(trip, Topology.NO_NODE);
         trip.done.accept(outcome);
+    }
+
+    /** Whatever the targets are like, two that are silent leave it half of its time. */
+    private long patienceFor(Trip trip) {
+        long mostMicros = Math.max(RelayTargets.LEAST_PATIENCE_MICROS, (trip.deadlineAt - trip.startedAt) / 8);
+        return Math.min(targets.patienceMicros(), mostMicros);
     }
 
     private void aim(Trip trip, int target) {

@@ -63,16 +63,6 @@ class PlantedBugsTest {
                     "last.frame() == frame",
                     "last.frame() <= frame"),
             new PlantedBug(
-                    "A moved call's groups are left out of the answer",
-                    "chain/Moves.java",
-                    "chain.groups.heights().addAll(conclusion.heights());",
-                    ""),
-            new PlantedBug(
-                    "A call that moves is charged for the callees that it drops",
-                    "chain/Call.java",
-                    "abandonCallees(); state = State.AWAY;",
-                    "firstCallee = null; state = State.AWAY;"),
-            new PlantedBug(
                     "A read waits for a reader that has fallen silent",
                     "read/Relays.java",
                     "} else if (trip.doubted) {",

@@ -9,6 +9,7 @@ import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.SimulatedCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -132,6 +133,22 @@ class ReadRoutesTest {
         long ranHere = callsRunOn(DOOR);
         answered(start(DOOR, "front.page", 10), "11");
         assertThat(callsRunOn(DOOR)).isEqualTo(ranHere);
+    }
+
+    @Test
+    void readersThatKeepPausingAreSoonWaitedFor() {
+        List<Long> ranHere = new ArrayList<>();
+        for (int pause = 0; pause < 6; pause++) {
+            READERS.forEach(reader -> cluster.machine(reader).pause());
+            List<Stage.Reply> pages = start(DOOR, "front.page", 20);
+            stage.runFor(200);
+            READERS.forEach(reader -> cluster.machine(reader).resume());
+            answered(pages, "11");
+            stage.runFor(300);
+            ranHere.add(callsRunOn(DOOR));
+        }
+
+        assertThat(ranHere).containsOnly(ranHere.getFirst());
     }
 
     @Test
