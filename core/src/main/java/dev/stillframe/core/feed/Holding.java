@@ -11,6 +11,8 @@ final class Holding {
     /** The time over which reads are averaged. */
     private static final double MEMORY_SECONDS = 10;
 
+    private static final double MOST_CORRECTION = 2;
+
     final Filler filler;
     final Table table;
 
@@ -24,6 +26,9 @@ final class Holding {
     private double recentReads;
     private long heldBytes;
     private long restUntil;
+
+    /** By how much its listed size has proved too small. Without it, each new list would have it copied and dropped again. */
+    private double correction = 1;
 
     Holding(Filler filler, GroupRows rows, Table table) {
         this.filler = filler;
@@ -64,13 +69,15 @@ final class Holding {
 
     /** What it takes whole: exactly if it is held, and otherwise at a guess. */
     long bytes() {
-        return isWhole() ? table.wholeBytes() : Math.max(Math.max(listedBytes, Table.EMPTY_BYTES), table.wholeBytes());
+        return isWhole()
+                ? table.wholeBytes()
+                : Math.max(Math.max((long) (listedBytes * correction), Table.EMPTY_BYTES), table.wholeBytes());
     }
 
     /** Notes its size, and returns false if the store has dropped it for want of room. */
     boolean grew(long now) {
         if (!isBegun()) {
-            listedBytes = Math.max(listedBytes, heldBytes);
+            learnSize(heldBytes);
             restUntil = now + REST_MICROS;
         }
         heldBytes = table.wholeBytes();
@@ -78,9 +85,15 @@ final class Holding {
     }
 
     void drop() {
-        listedBytes = bytes();
+        learnSize(table.wholeBytes());
         rows.dropWhole(table);
         emptied();
+    }
+
+    private void learnSize(long leastBytes) {
+        // A table that has outgrown its listing is another matter: the next list will say so.
+        correction = Math.clamp((double) leastBytes / Math.max(1, listedBytes), correction, MOST_CORRECTION);
+        listedBytes = Math.max(listedBytes, (long) (leastBytes / correction));
     }
 
     void emptied() {

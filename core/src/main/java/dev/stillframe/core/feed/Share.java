@@ -11,7 +11,10 @@ import java.util.List;
  */
 final class Share {
     /** A table that is held counts this many times over, so that two near rivals do not take turns. */
-    private static final double HELD_BONUS = 2;
+    private static final double HELD_BONUS = 4;
+
+    /** It also stays until it is over the room by this part of it, since the room and the sizes waver. */
+    private static final int HELD_SLACK = 16;
 
     /** About how many bytes can be copied for the cost of fetching one row. */
     private static final double BYTES_PER_FETCH = 512;
@@ -33,7 +36,7 @@ final class Share {
                     : !(takesUnread || table.bytes() <= Table.EMPTY_BYTES || table.table.id() > 0)) {
                 continue;
             }
-            if (table.bytes() <= left && !table.isResting(now)) {
+            if (table.bytes() <= left + (table.isBegun() ? roomBytes / HELD_SLACK : 0) && !table.isResting(now)) {
                 left -= table.bytes();
                 table.rank = chosen.size();
                 chosen.add(table);

@@ -3,10 +3,8 @@ package dev.stillframe.core.store;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.wire.Encoder;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -16,7 +14,7 @@ import java.util.stream.IntStream;
  * what to keep. The arguments are the number of products, and how many pages pass before other products become popular.
  */
 public final class ShareBenchmark {
-    private static final int BYTES_PER_PRODUCT = 260;
+    private static final int BYTES_PER_PRODUCT = 280;
     private static final int RELATED = 6;
     private static final int SEARCH_PERCENT = 38;
     private static final int SEARCH_ITEMS = 12;
@@ -27,15 +25,14 @@ public final class ShareBenchmark {
     private final Store store;
     private final Cursor cursor;
     private final Encoder out = new Encoder();
-    private final boolean secondMissOnly;
-    private final Set<Long> missedOnce = new HashSet<>();
+
     private long fetches;
 
-    private ShareBenchmark(int products, List<Catalogue.Kind> whole, boolean secondMissOnly) {
+    private ShareBenchmark(int products, List<Catalogue.Kind> whole) {
         this.catalogue = new Catalogue(products);
         this.store = new Store((long) products * BYTES_PER_PRODUCT / 4, 1L << 30);
         this.cursor = store.cursor();
-        this.secondMissOnly = secondMissOnly;
+
         IntStream.range(0, Catalogue.GROUPS).forEach(group -> store.group(group).startAt(0, 0));
         whole.forEach(kind -> IntStream.range(0, kind.shards).forEach(shard -> fill(kind, shard)));
     }
@@ -45,10 +42,8 @@ public final class ShareBenchmark {
         List<Catalogue.Kind> small =
                 List.of(Catalogue.Kind.BY_TERM, Catalogue.Kind.PRICES, Catalogue.Kind.STOCK, Catalogue.Kind.RATINGS);
         for (List<Catalogue.Kind> whole : List.of(List.<Catalogue.Kind>of(), scanned, small)) {
-            for (boolean secondMissOnly : new boolean[] {false, true}) {
-                System.out.printf(Locale.ROOT, "whole %-34s kept at miss %d:", whole, secondMissOnly ? 2 : 1);
-                new ShareBenchmark(Integer.parseInt(args[0]), whole, secondMissOnly).run(Integer.parseInt(args[1]));
-            }
+            System.out.printf(Locale.ROOT, "whole: %-34s", whole);
+            new ShareBenchmark(Integer.parseInt(args[0]), whole).run(Integer.parseInt(args[1]));
         }
     }
 
@@ -104,13 +99,8 @@ public final class ShareBenchmark {
             byte[] key = Catalogue.key(kind, shard, product, out).toBytes();
             if (cursor.find(kind.group(shard), key, key.length, 0) == Cursor.Found.UNKNOWN) {
                 fetches++;
-                if (!secondMissOnly || !missedOnce.add((long) kind.ordinal() << 32 | product)) {
-                    store.offer(kind.group(shard), key, new byte[kind.valueBytes], 0);
-                }
+                store.offer(kind.group(shard), key, new byte[kind.valueBytes], 0);
             }
-        }
-        if (missedOnce.size() > catalogue.products / 2) {
-            missedOnce.clear();
         }
     }
 }

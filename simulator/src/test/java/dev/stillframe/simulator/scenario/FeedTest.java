@@ -190,6 +190,16 @@ class FeedTest {
         assertThat(count(Counter.ROWS_FETCHED) - fetched)
                 .as("fetches of a hot row")
                 .isBetween(1L, 3L);
+
+        long copied = count(Counter.ROWS_COPIED);
+        for (int second = 0; second < 70; second++) {
+            stage.read(READER, "rates.length", second).result();
+            fetchesOfReading(READER, 2);
+            stage.runFor(1_000);
+        }
+        assertThat(count(Counter.ROWS_COPIED))
+                .as("rows copied once it has settled")
+                .isEqualTo(copied);
     }
 
     /** Reads rows that are seldom the same, and returns how many the node had to fetch. */

@@ -1,17 +1,18 @@
 package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.stillframe.core.metrics.Counter;
-import dev.stillframe.core.wire.Encoder;
+
+import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.fetch.Fetch;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.stillframe.core.ledger.Range;
 import dev.stillframe.core.link.Tag;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.replica.Replica;
+import dev.stillframe.core.wire.Encoder;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower is sent far more fetches at once than it can serve. */
 class FetchFloodTest {
@@ -61,7 +62,8 @@ class FetchFloodTest {
     private void flood(int rowsInScan, long allowedMicros) {
         stage.update(0, "stock.fill", 3_000).result();
         stage.runFor(500);
-        var scan = new Fetch.Scan(new Range(new byte[] {(byte) 0x80}, new byte[] {-1, -1, -1}, rowsInScan, false), 1 << 20);
+        var scan = new Fetch.Scan(
+                new Range(new byte[] {(byte) 0x80}, new byte[] {-1, -1, -1}, rowsInScan, false), 1 << 20);
         long frame = follower.status().stamp();
         Encoder batch = new Encoder().i64(0);
         for (int id = 0; id < FETCHES; id++) {
