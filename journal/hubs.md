@@ -45,4 +45,9 @@ Now a leader has its group time round trips only when its echoes take over 50 ms
   crowded took a group from 4,561 batches a second to 2,819.
 - **The first test of a slow leader fired in idle groups**, where an echo waits for a batch to ride on. A report now says how long it held the echo.
 
-PACE_SECTION
+## Pacing stays, for now
+
+A node whose reads wait for rows still rests between turns. With `peak.toml` on 4 groups of 3, two readers with stores of 16 MB, links of 1 ms
+and 1,800 pages a second, a page cost 2,138 µs with the rest (one run), and 2,135 and 1,862 without. Without it there were 9 to 16% more
+batches, and the median page took 3.6 to 4.0 ms instead of 5.1. So on one lightly loaded machine it does not pay. It is meant for saturated readers on
+links where a batch is dear, and was not measured there.

@@ -58,7 +58,13 @@ margin and the followers' account of silences.
 
 Six groups of three on 8 cores, one client with 60 ms between calls, medians of 100, one run each. Other work ran on the same host.
 
-LONE_TABLE
+| | Update | Update that calls a read | `fresh` read | Read with a new token | Idle cores |
+|---|--:|--:|--:|--:|--:|
+| The first release | 5.9 ms | 11.8 ms | 5.7 ms | 2.2 ms | 0.22 |
+| With words, readers and outcomes in the log | 9.6 ms | 21.8 ms | 10.1 ms | 2.5 ms | 0.27 |
+
+A plain update's reply waits for no word. It has gained the steps of reproduction, but its 3.7 ms more have not been taken apart. A `fresh` read waits for a
+block in every group as before, and now also for their words.
 
 - An update that calls reads takes one block more. Its reads used to start on arrival, at the last block's stamp, and that
   is only safe if the other groups' clocks are trusted.

@@ -11,7 +11,7 @@ public enum Limit {
     MAX_DEADLINE_MS(5_000, "the most time that a caller may ask for"),
     STALENESS_MS(2_000, "the age of the oldest frame that a read may use"),
     HOLD_MS(500, "how long a silent group holds up other groups' replies"),
-    CLOCK_MARGIN_MS(100, "how long a peer may take to tell a starting node the time, twice over"),
+    CLOCK_MARGIN_MS(100, "a starting node takes the time from a peer that answers within half of this"),
     SNAPSHOT_WINDOW_MS(10_000, "how long a snapshot is kept"),
     SNAPSHOT_HEAP_PERCENT(10, "the share of the heap for old snapshots"),
     LOG_HEAP_PERCENT(4, "the share of the heap for the recent blocks that the log command can show"),

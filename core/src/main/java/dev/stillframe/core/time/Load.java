@@ -18,7 +18,6 @@ public final class Load {
     // Shares of the time for which the thread had work and no core.
     private static final int EASED_PERCENT = 15;
     private static final int STRAINED_PERCENT = 30;
-    private static final int STARVED_PERCENT = 40;
 
     private final LongSupplier cpuClock;
     private long windowStart;
@@ -80,11 +79,6 @@ public final class Load {
     /** The share of recent time that the replica's thread has worked, or waited for a core to work on. */
     public int busyPercent() {
         return busyPercent;
-    }
-
-    /** Whether its machine has too few cores for all that runs on it. */
-    public boolean isStarved() {
-        return busyPercent - cpuPercent >= STARVED_PERCENT;
     }
 
     /** Whether more work would only queue. */

@@ -15,7 +15,6 @@ class TimersTest {
         passASecondAfter(timers::refresh);
 
         assertThat(timers.load().isSaturated()).isTrue();
-        assertThat(timers.load().isStarved()).isTrue();
     }
 
     @Test
