@@ -84,3 +84,37 @@ The two were not compared on separate machines with all else equal.
   The profile is flat for that reason. A slightly later build, on another draw of machines, cost about 560 µs.
 - **Faults stall the cluster because every JVM deoptimises at once.** `-XX:PerMethodTrapLimit=0` did not cure the
   stall, which came from the fault injector's own TLS handshakes. It was removed in `6826354`.
+
+## With readers
+
+Pages no longer wait on a dozen collectors, and a reader with no vote has its rows off the heap. So we measured again. Six readers of one lane served
+one group side by side, each with other flags, at 2,600 pages a second each, with TLS, on a quiet machine. The figure is the lane's and the collector's
+CPU, in the last four of five windows of 12 s.
+
+| A reader's flags | µs a page | A killed reader's sockets closed after |
+|---|---|--:|
+| ZGC, with the voters' limits on inlining | 258 to 261 | |
+| ZGC, with the JDK's inlining | 233 to 237 | 19 ms |
+| The same, on small pages | 238 to 245 | 42 ms |
+| G1, with the JDK's inlining (**kept**) | 218 to 222 | 22 ms |
+| The same, without compact headers | 219 to 225 | |
+| Serial, with 64 MB young | 216 to 220 | |
+
+G1 paused for 2 to 4 ms. Serial would stop for a whole collection sooner or later. An earlier comparison between separate machines had shown no gain
+from either change.
+
+Voters keep ZGC and their limits. These are from a group of 3 with 0.3 GB of state and 600 updates a second, twice each, four clusters at a time:
+
+| A voter's flags | The leader's cores | Of which compiling, after 45 s | Resident, GB | Updates' p99, ms |
+|---|---|---|---|---|
+| ZGC, with a soft target (**kept**) | 0.30, 0.38 | 0.02 | 1.3 to 1.7 | 15, 16 |
+| With the JDK's inlining | 0.35, 0.39 | 0.06 to 0.07 | 1.5 to 1.7 | 15, 18 |
+| With no soft target | 0.34, 0.52 | 0.02 to 0.05 | 4.5 to 4.8 | 18, 39 |
+| On small pages | 0.41, 0.43 | 0.02 to 0.03 | 1.3 to 1.8 | 19, 66 |
+| G1 | 0.32, 0.36 | 0.02 | 1.2 to 2.5 | 19, 31 |
+| Generational Shenandoah | 0.41, 0.78 | 0.02 to 0.04 | 1.9 | 17, 31 |
+
+The soft target is one and a half times what the last whole collection left, and 128 MiB for the node and for each lane. Just after a bulk load that
+overstates what is live, so the goal of 1 GiB is missed.
+
+ZGC's director took 100 wake-ups a second on each idle node. Giving that one thread a timer slack of 200 ms left 6. Linux allows it only with `CAP_SYS_NICE`.

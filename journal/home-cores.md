@@ -51,3 +51,9 @@ else lives there, so runners keep meeting. Placing by measured load needs one pa
 It still needs about two minutes of load before its compilers are done, and home cores do not change that. On 28 cores of a slow host, at
 6,000 pages a second, new clusters with and without them both failed most pages for 25 s. Over the 50 s after the warm-up their p50s were 55
 and 48 ms, and their p99s 815 and 926, once each.
+
+## Removed
+
+Pages now run on readers' lanes, where [a home core gains nothing](lanes.md). On 84 nodes and 32 cores, which a load of 20,000 pages a second had saturated,
+the replicas' threads took 9.8, 10.5 and 10.1 cores when free, and 12.0, 11.9 and 11.6 when tied, in turns of 10 s. That run says nothing of a lighter load. But no
+measurement showed a gain any more, so "Remove home cores" (`8f632ff`) deleted the 222 lines.
