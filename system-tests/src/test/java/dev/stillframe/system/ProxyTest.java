@@ -76,6 +76,22 @@ class ProxyTest {
     }
 
     @Test
+    void aClientThatAsksFirstIsToldToSendItsBody() throws IOException {
+        try (var tcp = new Socket(node().host(), node().httpPort());
+                SSLSocket tls = secure(tcp)) {
+            String whole = new String(request("POST /v1/read/cell-0/walk", "{}"), UTF_8);
+            tls.getOutputStream()
+                    .write(whole.replace("\r\n\r\n{}", "\r\nExpect: 100-continue\r\n\r\n")
+                            .getBytes(UTF_8));
+            assertThat(tls.getInputStream().readNBytes(21)).asString().isEqualTo("HTTP/1.1 100 Continue");
+
+            tls.getOutputStream().write("{}".getBytes(UTF_8));
+            tls.shutdownOutput();
+            assertThat(readAll(tls)).contains("200 OK");
+        }
+    }
+
+    @Test
     void neitherPlainTextNorOldTlsIsAnswered() throws IOException {
         try (var tcp = new Socket(node().host(), node().httpPort())) {
             tcp.getOutputStream().write(request("GET /v1/health", ""));

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.stillframe.core.call.Code;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -109,7 +108,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 exchange.makeLast(); // Nobody can tell whether the body will still come.
                 takesRequests = false;
             } else if (exchanges.size() == 1) {
-                channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
+                channel.writeAndFlush(
+                        channel.alloc().directBuffer(CONTINUE.length).writeBytes(CONTINUE));
             }
         }
         changed(exchange, 0);
