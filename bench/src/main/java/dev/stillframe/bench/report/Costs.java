@@ -35,11 +35,10 @@ public record Costs(
                 .collect(groupingBy(Usage::group, LinkedHashMap::new, toList()))
                 .forEach((name, nodes) -> groups.put(name, group(nodes, seconds)));
         Map<String, Long> counters = counters(results.nodes());
-        double unrun = counter(counters, "sub_reads_reused");
         return new Costs(
                 counter(counters, "batches_sent") / pages,
                 counter(counters, "bytes_sent") / pages,
-                (counter(counters, "rows_reused") + unrun) / (counter(counters, "rows_read") + unrun),
+                counter(counters, "rows_reused") / counter(counters, "rows_read"),
                 results.nodes().stream().mapToLong(Usage::peakMemoryBytes).sum(),
                 counters,
                 groups);
