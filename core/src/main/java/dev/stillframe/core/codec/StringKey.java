@@ -31,6 +31,17 @@ final class StringKey extends KeyCodec {
 
     @Override
     public Object read(Decoder in) {
+        // Most keys are plain ASCII, which is copied whole.
+        byte[] bytes = in.buffer();
+        int start = in.position();
+        int plain = 0;
+        while (plain < in.remaining() && bytes[start + plain] > ESCAPE) {
+            plain++;
+        }
+        if (plain < in.remaining() && bytes[start + plain] == END) {
+            in.skip(plain + 1);
+            return new String(bytes, start, plain, StandardCharsets.ISO_8859_1);
+        }
         StringBuilder text = new StringBuilder();
         for (char c = Cesu8.read(in); c != END; c = Cesu8.read(in)) {
             text.append(c == ESCAPE ? unescape(in.u8()) : c);
