@@ -182,9 +182,12 @@ class ReadPromisesTest {
     void p7AReadWithOneBranchMissingAtItsDeadlineIsRefusedWhole() {
         G1.forEach(cluster.nodes::freeze);
 
-        Step walk = step("cell-0", "a", step("cell-2", "a"), step("cell-1", "never read before"));
+        // A reader has all the rows of earlier frames.
+        String token = cluster.update(0, "cell-0", new Argument.Put("a", "after the freeze"))
+                .token();
+        Step walk = step("cell-0", "a", step("cell-2", "a"), step("cell-1", "a"));
 
-        assertRefused(cluster.call(0, "cell-0", walk.walk()), "deadline", "unavailable");
+        assertRefused(cluster.call(0, "cell-0", walk.walk(), "Stillframe-Token", token), "deadline", "unavailable");
     }
 
     /** Reads at every node in turn, without tokens, until the writer is done. The answers span several states. */
