@@ -12,6 +12,7 @@ import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.DataFolder;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.NodeFolder;
+import dev.stillframe.cluster.ShardMover;
 import dev.stillframe.core.call.Answer;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
@@ -19,6 +20,7 @@ import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.replica.LoneHost;
 import dev.stillframe.core.replica.Replica;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -88,6 +90,30 @@ class ReleasedFormatsTest {
                     cluster,
                     "Stillframe-Token",
                     saved("answer.json").required("token").asText());
+        }
+    }
+
+    @Test
+    void itsShardsMoveWithTheirKeysAndMessages() throws IOException {
+        try (TestCluster cluster = TestCluster.start(copyOfCluster())) {
+            var mover = new ShardMover(cluster.folder().config(), cluster.admin(), _ -> {});
+            mover.move("desk", 1);
+            mover.move("bell", 0);
+
+            assertHoldsEverything(
+                    cluster,
+                    "Stillframe-Token",
+                    saved("answer.json").required("token").asText());
+            // The key was stored for a caller with no client key.
+            var retry = HttpRequest.newBuilder(cluster.folder()
+                            .config()
+                            .url(cluster.folder().config().member(1))
+                            .resolve("/v1/update/desk/note"))
+                    .header("Idempotency-Key", "kept")
+                    .POST(HttpRequest.BodyPublishers.ofString("[1]"));
+            JsonNode reply = TestCluster.Result.of(cluster.admin().send(1, retry, TestCluster.PATIENCE))
+                    .body();
+            assertThat(reply.get("heights")).isEqualTo(saved("keyed.json").required("heights"));
         }
     }
 

@@ -17,8 +17,11 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A service gets more shards, or fewer, while it serves. */
 class ReshardTest {
@@ -206,6 +209,58 @@ class ReshardTest {
             assertPricesAreWhole(shards);
         }
         assertThat(finished).isBetween(4, 11);
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Integer.getInteger("reshardings", 2));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void splitsAndMovesAtRandomLoseNothingOnBadLinksAndFailingMachines(long seed) {
+        var dice = new SplittableRandom(seed);
+        Set<Integer> all = stage.cluster.nodes(_ -> true);
+        stage.cluster.network().add(new LinkFault(all, all, false, 0.02, 0.1, 0, 1_000 + dice.nextInt(30_000)));
+        List<Stage.Reply> totals = new ArrayList<>();
+        List<Integer> bought = new ArrayList<>();
+        for (int step = 0; step < 1_000; step++) {
+            if (step % 4 == 0) {
+                send("prices.raise", 1000);
+                bought.add(dice.nextInt(20));
+                stage.startUpdate(dice.nextInt(6), "front.buy", bought.getLast(), "buy " + bought.size());
+                totals.add(stage.startRead(dice.nextInt(6), "front.totals", "{}"));
+            }
+            if (dice.nextInt(30) == 0) {
+                String service = dice.nextBoolean() ? "prices" : "stock";
+                Command command = dice.nextBoolean()
+                        ? new Command.ReshardService(
+                                service, 2 << dice.nextInt(3), new TreeMap<>(service.equals("stock") ? STOCK : PRICES))
+                        : new Command.MoveShard(
+                                dice.nextInt(4) == 0 ? "front" : service + "-" + dice.nextInt(4), dice.nextInt(2));
+                List.of(0, 1).forEach(group -> stage.cluster.administer(3 * group, group, command, _ -> {}));
+            }
+            if (dice.nextInt(150) == 0) {
+                stage.cluster.machines().forEach(Machine::start);
+                stage.cluster.leader(dice.nextInt(2)).ifPresent(Machine::cutPower);
+            }
+            stage.runFor(10);
+        }
+        stage.cluster.network().heal();
+        stage.cluster.machines().forEach(Machine::start);
+        stage.runFor(3_000);
+        stage.cluster.await("all to end", () -> stage.warnings().isEmpty());
+
+        assertPricesAreWhole(
+                stage.cluster.machine(0).replica().catalog().service("prices").size());
+        assertThat(totals)
+                .filteredOn(reply -> reply.code().equals("ok"))
+                .allMatch(reply -> reply.outcome().matches("\\[[248],1000,1000,\\d+]"));
+        for (int i = 0; i < bought.size(); i++) {
+            stage.await(stage.startUpdate(0, "front.buy", bought.get(i), "buy " + (i + 1)))
+                    .body();
+        }
+        stage.awaitOutcome(0, "front.heard", true, "" + bought.size());
+        assertThat(IntStream.range(0, 20).map(this::last).sum()).isEqualTo(bought.size());
     }
 
     @Test
