@@ -78,13 +78,13 @@ final class Pipeline {
     }
 
     /** Takes a cut that has run. One that made no block still has replies, which rest on the state before it. */
-    void add(Cut cut) {
+    void add(Cut cut, boolean crowded) {
         cuts.add(cut);
         Cut.Product product = cut.product();
         if (product != null) {
             bytes += product.payload().length;
             if (product.proposal() != null && !spoilt) {
-                panel.ask(product.proposal());
+                panel.ask(product.proposal(), crowded);
             }
         }
     }

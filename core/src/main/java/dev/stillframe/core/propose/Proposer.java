@@ -432,6 +432,6 @@ public final class Proposer {
         leading.backlog().recount(heldBytes);
         leading.recentWrites().forgetUpTo(oldestFrame);
         cut.ran();
-        pipeline.add(cut);
+        pipeline.add(cut, horizon.isCrowded());
     }
 }

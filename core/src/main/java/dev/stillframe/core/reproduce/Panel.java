@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ public final class Panel {
     private static final long DISPUTE_MICROS = 400_000;
 
     private static final int SAMPLE_BURST = 4;
+
+    /** A crowd's blocks are fuller, so its samples are this many times rarer. */
+    private static final int CROWD_FACTOR = 4;
 
     /** What is to become of a block. */
     public sealed interface Decision {}
@@ -73,16 +77,22 @@ public final class Panel {
 
     public Panel(Node node) {
         this.node = node;
-        this.usual = (node.settings().replica() + 1) % node.topology().voting();
+        int voting = node.topology().voting();
+        int next = (node.settings().replica() + 1) % voting;
+        this.usual = IntStream.range(0, voting - 1)
+                .map(step -> (next + step) % voting)
+                .filter(replica -> !isReader(replica))
+                .findFirst()
+                .orElse(next);
     }
 
     /** Blocks are given in order, and decided in order. */
-    public void ask(Proposal proposal) {
+    public void ask(Proposal proposal, boolean crowded) {
         var hearing = new Hearing(proposal, node.now());
         hearing.askAgainAt = node.now() + patienceMicros(proposal);
         open.add(hearing);
         // Whoever is asked needs the blocks before, so a sample waits until those are in the log.
-        boolean sampled = open.size() == 1 && takeSample();
+        boolean sampled = open.size() == 1 && takeSample(crowded);
         for (int replica = 0; replica < node.topology().voting(); replica++) {
             if (replica == usual || sampled || node.limits().get(Limit.REPRODUCE_ALL_MS) == 0) {
                 send(replica, hearing);
@@ -123,7 +133,7 @@ public final class Panel {
     private void record(Hearing hearing, int replica, Finding finding) {
         if (finding.kind() == Finding.Kind.SAME) {
             hearing.reproduced = true;
-            usual = hearing.rounds > 0 ? replica : usual;
+            usual = hearing.rounds > 0 || (isReader(usual) && !isReader(replica)) ? replica : usual;
             usualMicros += (node.now() - hearing.openedAt - usualMicros) / 8;
         } else if (hearing.against.putIfAbsent(replica, finding) == null && hearing.against.size() == 1) {
             node.counters().increment(Counter.DISPUTES);
@@ -177,16 +187,21 @@ public final class Panel {
         }
     }
 
+    /** A reader's cores are for reads, and every reply in the cluster would wait for them. */
+    private boolean isReader(int replica) {
+        return node.topology().isReader(node.sibling(replica));
+    }
+
     private long patienceMicros(Proposal proposal) {
         return Math.max(LEAST_PATIENCE_MICROS, 3 * usualMicros) + proposal.commands().length / 8;
     }
 
-    private boolean takeSample() {
+    private boolean takeSample(boolean crowded) {
         long costMicros = node.limits().micros(Limit.REPRODUCE_ALL_MS);
         if (samplesSpentUntil > node.now() + (SAMPLE_BURST - 1) * costMicros) {
             return false;
         }
-        samplesSpentUntil = Math.max(samplesSpentUntil, node.now()) + costMicros;
+        samplesSpentUntil = Math.max(samplesSpentUntil, node.now()) + (crowded ? CROWD_FACTOR : 1) * costMicros;
         return true;
     }
 }
