@@ -49,3 +49,17 @@ With every node optimising, `faults.toml` at 8,000 on one machine (`6bc580d`) fa
 began to serve: 98.75% of pages were good. A node knows that a method is wide only once it has run it, so each ran its first pages in the
 interpreter, while warm runners stood by. It now sends a pool that is at work whatever it has never run. In the next run, that
 second had 99.62% good.
+
+## Voters that run no pages
+
+Without pages, a voter's methods run a few hundred times a second, so they reach the optimising compiler only over minutes. That compiler took 1.5 of a new
+cluster's 10.9 cores under `updates.toml`. Three groups of 3 ran side by side on a crowded machine, at 500 updates a second each, once. These are
+a group's cores, with the compiler's part in brackets.
+
+| The compiler's thresholds | First 40 s after the warm-up | Second | Third |
+|---|---|---|---|
+| A fifth of the JDK's (**kept**) | 0.50 (0.09) | 0.39 (0.03) | 0.30 (0.01) |
+| The JDK's | 0.55 (0.09) | 0.45 (0.06) | 0.33 (0.03) |
+| Eight times the JDK's | 0.75 (0.05) | 0.59 (0.05) | 0.46 (0.02) |
+
+We had thought of compiling less. But the counting code that waits for the compiler costs more than the compiler does.
