@@ -70,10 +70,22 @@ From the second row a refusal costs about 15 µs. With 1,024 connections of `wrk
 that had come, and half a millisecond of reads followed, so clients that never pause set the lane's priorities. Since "Keep most of a lane for reads
 under a flood of refusals" (`4841d5e`), reads run for four times as long as the last poll took, up to 30 ms.
 
-AFTER
+On a busier machine, where a page took about 165 µs, the same lane then gave:
+
+| Offered | Answered within 300 ms | Refused |
+|--:|--:|--:|
+| 12,800 | 5,422 | 7,405 |
+| 28,000 | 3,114 | 24,218 |
+
+That is 78% of what the refusals leave time for. Under `wrk` it answered 7,900 timelines a second on 1,024 connections, against 5,100 to 9,700 on 64.
+On 3,000 connections that never pause it answered only 2,900, their handshakes included. Longer turns would mend that, and make the admitted reads late.
 
 ## Ready means fast
 
 A reader that restarts under load meets its share with interpreted code. A slow start by weight would need every client and proxy to take part. So the
 node asks its peers for a sample of their reads, and runs them before it is ready. A quiet cluster has no samples, and loses no time. On a new
 cluster every reader is cold at once, and nothing helps but a gentle start.
+
+Its gain is not yet shown. On a crowded machine, a restarted reader of two lanes that was given 3,000 pages a second answered 98.6% of the first 10 s
+within 30 ms after a rehearsal, and 98.1% without, and refused none either way. A second pair was lost in noise. It was built for a reader that
+takes 10,000 or more, and should go if it does not pay there.
