@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Bursts of overlapping reads, so that nodes are paced, pool their reads, work in rounds and copy tables. Each burst
+ * Bursts of overlapping reads, so that nodes are paced, batch their fetches and fill their stores. Each burst
  * also changes a row that the reads want.
  */
 final class Crowd {

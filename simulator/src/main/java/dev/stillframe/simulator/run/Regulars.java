@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Clients that make the same few calls again and again, below different callers, so that nodes reuse results. Their
+ * Clients that make the same few calls again and again, below different callers, so that nodes keep those rows. Their
  * cells change now and then, and they sometimes stay away until a node has lost track of the changes.
  */
 final class Regulars {

@@ -1,0 +1,63 @@
+# Changing who is in a running cluster
+
+**The problem.** A cluster's shape was two integers in a file, and 24 files did arithmetic on node numbers. Nothing could be
+added later. Worse, nothing noticed an edit: with `groups` changed from 1 to 2, stored users were "not found" and all was healthy.
+
+## Where the list of nodes lives
+
+| Option | For | Against |
+|---|---|---|
+| Configuration entries in each group's Raft log | The textbook way | Readers with no vote, and every other group, need the list too, and have no such log. Recovery, checkpoints and state transfer would each have to carry it |
+| A group that holds it for all | One order of changes | A new node must know the list before it can ask for it. That group's loss would stop changes that have nothing to do with it |
+| **Numbered epochs that travel on the links** | Links already sent replacements ahead of any batch. No change to the log | Nothing elects the one who decides |
+
+I chose epochs, and built neither of the others. The operator's command decides, and `cluster.toml` is its log of intent: the file is
+written first, and all that follows can be repeated. Quorums change by one vote, and the next change waits until each group has
+committed an entry under the present epoch.
+
+The price is the missing election. Two operators with two copies of the file can begin the same epoch differently. A lock guards one
+folder, both commands tell the same node first, and nodes refuse a link whose account differs. If the two commands see different
+nodes as down, the cluster can still split into parts that refuse each other.
+
+## Arrays that outlive a topology
+
+The options were to rebuild a node's protocols at each epoch, to give each a listener, or to leave room. Lanes read these arrays without
+locks, so room won: twice the groups and nodes at the start, and at least 64 and 512. A node whose cluster outgrows that restarts itself. A name that
+comes back gets its old number with a new generation, so proofs need no new way to name their signers.
+
+## What growth costs the calls
+
+Quillmarket at scale 0.02, 4,200 pages and 400 updates a second, under `dev` with 3 groups of 3. Nodes, commands and the generator shared
+8 cores of a machine that was busy with other work. In 110 s: `reader add`, `group add`, `replicas 5`, `replicas 3`, `group remove`,
+`reader remove`. One run each, and no page was wrong in any.
+
+| | Failed calls | Worst second's p99 as the group joined | As the replicas joined |
+|---|--:|--:|--:|
+| Announce once the new nodes run, and a new group has a leader (`082e194`) | 248 | 367 ms | Over 1% failed, in 2 seconds |
+| Wait until the group is ready, and start nodes one by one (`1fa640f`) | 24,780 | Over 1% failed | Over 1% failed, in 8 seconds |
+| Announce replicas at once, ask only those that vote, and end the dialling backoff (`863784e`) | 0 | 63 ms | 251 ms |
+
+The machine was busiest during the second run, so it does not show that its change did harm. But it did show my wrong guess. I had treated all
+new nodes alike: start them, then announce them. That is right for a group, whose seals every reply awaits, and for a reader. For replicas it
+made all eight copy their state in the same second, while fetches and feeds were already choosing them. The third run changed three things at
+once, and I do not know each one's share. In the simulator, where code is never cold, no call takes 100 ms during either change (`GrowingTest`).
+
+## What else went wrong
+
+- **A removed group stopped sealing a second before the others heard**, so they would have waited for it. It now turns clients away at once, and seals for 3 s more.
+- **A deployment missed a group that was being added.** Its nodes then waited for ever for a jar. A seed found it. The command now compares applications after the
+  announcement, and a deployment starts again if the groups change under it.
+- **Refusing unknown nodes was too strict.** A replica with an empty disk, and a file from when it was alone, refused its own group. Nodes that are two epochs ahead are now heard.
+- **A kill of the first node to be told ended the command.** The test that kills a node in the middle of a resizing found it.
+
+Two planted bugs, a vote for a replica that is still copying and two votes changed at once, failed 1 of 1,500 seeds and 3 of 1,411. That is thin, so each also has a scripted scenario.
+
+## Empty volumes
+
+A cluster could start by itself when every disk of every group is empty. But that is also what the loss of every disk looks like, and it would then serve an empty
+database as healthy. So `bootstrap` takes an operator's word, and refuses if any group remembers an application on the empty one.
+
+## Data of the first release
+
+It records no shape. The only witness is where the rows lie, so a node replays its log before it listens, and looks for rows of shards that the file places elsewhere.
+That catches added groups. A group that was struck from the file leaves no trace in the others, and is caught only if its folder lies beside theirs.
