@@ -78,6 +78,8 @@ they lose on pages that wait: hot rows of all tables miss together, four rows of
 misses one row more often. A fetch costs far more than a wait, so the count decided. With tags the leaves are larger and leave
 less for hot rows, and the same choice gives 3.9.
 
-On real processes at scale 1, with a store of 770 MiB, a page fetched 4.6 rows. That run also copied 67 million rows to hold
-about 45 million. Sizes are estimates, so a table that nearly fits could be copied, found too large, dropped, and listed again
-as small. The reader now remembers the error, and a held table has some slack and counts four times over.
+On real processes at scale 1, with a store of 770 MiB, a page fetched 4.6 rows at 8,000 pages a second (55175cd), and 5.0 at
+3,000 (d445425). Each run copied nearly 70 million rows, more than there are. That looked like tables taking turns, but it ends
+soon after the first reads: a new reader knows nothing of them, takes the smallest tables, and then chooses again. Turns are possible
+all the same, since sizes are estimates. So the reader remembers when one was too small, and a held table has some slack and
+counts four times over.
