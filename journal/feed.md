@@ -46,11 +46,13 @@ Quillmarket at scale 1, 55.4 million rows from 12 groups on the same busy machin
 | One checking thread, narrow branches (55175cd) | 2 | 23 and 29 | 17 s | 10 s |
 | Wide branches, short values hashed once (aea7bc8) | 2 | 32 | 19 s | 20 s |
 | The same, with three checking threads | 4 | 19 | 22 s | 15 s |
-@@FILL@@
+| Full branches are left behind, and the reader runs G1 (d445425) | 2 | 22 | 13 s | 14 s |
+| The same | 4 | 14 | 13 s | 10 s |
 
-SHA-256 is about half of the check, since the tree hashes each value alone. Remembering the hashes of short values was meant to
-halve that, and made no difference that this machine's noise would show. Much of the writer's time is the first touch of fresh
-memory. The same rows arriving as a bulk load, through the feed, kept up with a load of 38 s.
+SHA-256 is about half of the check, since the tree hashes each value alone. Remembering the hashes of short values took a
+table of small rows from about 170 to 130 ns a row, which is near this machine's noise. The writer's time for large rows went from 0.1 to
+1 µs between runs of the same code, which suggests the first touch of fresh memory on a virtual machine. On separate machines that were about
+half as fast, the first row's code took 44 to 56 s. The same rows arriving as a bulk load, through the feed, kept up with a load of 38 s.
 
 ## Serving rows under overload
 
@@ -59,7 +61,18 @@ heartbeats, and the repeats kept the group down. A bound on the work of one turn
 with no gap, the thread looks saturated, and updates are refused. So fetches also have 60% of the thread's time, measured. A scan's
 cost is not known until it runs, so each is tried within 512 rows, and moves to a worker if it is longer.
 
-@@FLOOD@@
+Two groups of three ran `probe` with no readers. All three replicas of one group shared one core, and `wrk` scanned 2,000 of its rows
+at a time through the other group, on 1,200 connections for 5 s. Stores were 1 MiB, so that the table could not be copied. One run each, on a
+busy machine:
+
+| | Scans answered | Refused | Their p50 | Updates on two connections | Their p50 |
+|---|--:|--:|--:|--:|--:|
+| The release | 933 | 4,611 | 1,010 ms | 2 | 3,550 ms |
+| d445425 | 794 | 38,223 | 150 ms | 53 | 187 ms |
+
+Neither held an election, and both were well a second later, so this did not reproduce the lasting collapse. It shows that updates go
+on, at the price of a seventh of the scans. It also showed four refusals on just six connections, while the group was cold: a wait of
+50 ms is no overload if few are waiting. A queue of up to eight now waits until its deadlines.
 
 ## What went
 

@@ -30,9 +30,18 @@ with Zipf's popularity, after prefetching them. These ran on a shared, busy mach
 | The same, with 512 leaves in a branch | 8800806 | 6M | 241 | 120 |
 | 4,096 leaves in a branch | aea7bc8 | 6M | 215 | 109 |
 
-@@CLEAN@@
+The result, with 10 million products and G1, on cores of its own on that machine. The hash table is still in d445425, "Stop tables
+that nearly fit from being copied and dropped in turn".
 
-**So the hash table is still about twice as fast,** which is some 10 µs of a page. It would cost a quarter more memory, a second
+| | The store | The hash table |
+|---|--:|--:|
+| Memory for 50 million rows | 2.78 GB | 4.13 GB |
+| A row, prefetched: Zipf, and flat | 265, 242 ns | 126, 126 ns |
+| A row that was not prefetched | 523, 825 ns | 231, 383 ns |
+| A scan of 10 rows, prefetched and not | 0.9, 1.4 µs | Cannot |
+| A changed row | 1.2 µs, and 2.4 before values were patched into a copy of the leaf | Not built |
+
+**So the hash table is still about twice as fast,** which is some 12 µs of a page. It would cost half as much memory again, a second
 structure and a slower fill. That is the next thing to try if readers' CPU matters more than their memory.
 
 ## Wrong guesses
@@ -56,7 +65,7 @@ about once a block, and a read takes a fraction of a microsecond, so retries are
 and is fetched.
 
 Freed cells are noted in bitmaps on the heap, so freeing touches no leaf. A slab that empties goes back to a common pool.
-Huge pages matter beyond the TLB: a killed reader with 3.2 GB refused connections after 79 and 97 ms.
+With huge pages, a killed reader with 3.2 GB refused connections after 53 to 97 ms. That was not timed without them.
 
 ## What to keep when a quarter fits
 

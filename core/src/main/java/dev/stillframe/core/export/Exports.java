@@ -28,7 +28,7 @@ public final class Exports {
     private static final long DEADLINE_MICROS = 5_000_000;
     private static final long PATIENCE_MICROS = 1_000_000;
     private static final long PAUSE_MICROS = 20_000;
- private static final long LINE_OVERHEAD_BYTES = 64;
+    private static final long LINE_OVERHEAD_BYTES = 64;
 
     /** What is asked of one group, until it is answered. */
     private static final class Part {
@@ -36,7 +36,7 @@ public final class Exports {
         final BitSet tooOld = new BitSet();
         int tries;
         long askAt;
- long bytes;
+        long bytes;
 
         @Nullable
         Exported answer;
@@ -87,7 +87,12 @@ public final class Exports {
                 boolean declined =
                         answer.outcome() == Exported.Outcome.TOO_OLD || answer.outcome() == Exported.Outcome.NOT_NOW;
                 part.answer = declined ? null : answer;
- part.bytes = declined ? 0 : answer.lines().stream().mapToLong(line -> LINE_OVERHEAD_BYTES + line.json().length()).sum();
+                part.bytes = declined
+                        ? 0
+                        : answer.lines().stream()
+                                .mapToLong(line ->
+                                        LINE_OVERHEAD_BYTES + line.json().length())
+                                .sum();
                 part.askAt = node.now() + PAUSE_MICROS;
             }
         }
@@ -98,7 +103,10 @@ public final class Exports {
     }
 
     private long heldBytes() {
-        return open.values().stream().flatMap(each -> each.parts().stream()).mapToLong(part -> part.bytes).sum();
+        return open.values().stream()
+                .flatMap(each -> each.parts().stream())
+                .mapToLong(part -> part.bytes)
+                .sum();
     }
 
     public void turn() {

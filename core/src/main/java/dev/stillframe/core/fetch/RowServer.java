@@ -29,6 +29,9 @@ public final class RowServer {
 
     private static final long QUEUE_WAIT_MICROS = 50_000;
 
+    /** This many may wait until their deadlines. A few slow scans, or a pause, are no overload. */
+    private static final int SHORT_QUEUE = 8;
+
     /** The rows, or the first rows of scans, that are sought together. They take about a millisecond. */
     private static final int TURN_ROWS = 1024;
 
@@ -118,7 +121,8 @@ public final class RowServer {
     }
 
     private void shed(ArrayDeque<Waiting> queue) {
-        while (!queue.isEmpty() && node.timers().isDue(queue.getFirst().untilMicros())) {
+        while (queue.size() > SHORT_QUEUE
+                && node.timers().isDue(queue.getFirst().untilMicros())) {
             turnAway(queue.removeFirst());
         }
     }

@@ -28,7 +28,7 @@ public final class StoreBenchmark {
     private final RandomGenerator random = new SplittableRandom(1);
     private final Catalogue catalogue;
     private final Store store = new Store(16L << 30, 1L << 30);
-    private final HashedRows hashed;
+
     private final Cursor cursor = store.cursor();
     private final long[] stamps = new long[Catalogue.GROUPS];
     private final Encoder out = new Encoder();
@@ -38,7 +38,6 @@ public final class StoreBenchmark {
 
     private StoreBenchmark(int products) {
         this.catalogue = new Catalogue(products);
-        this.hashed = new HashedRows(5L * products);
     }
 
     public static void main(String[] args) {
@@ -50,12 +49,11 @@ public final class StoreBenchmark {
         print("bulk load through the feed, ns a row", loadNanos / (5.0 * catalogue.products));
         print("off the heap, MB", store.usedBytes() / 1e6);
         print("on the heap, MB", store.heapBytes() / 1e6);
-        print("hashed, MB", hashed.bytes() / 1e6);
+
         for (boolean skewed : new boolean[] {false, true}) {
             for (boolean prefetching : new boolean[] {false, true}) {
                 String how = (skewed ? "Zipf" : "flat") + (prefetching ? ", prefetched" : "") + ", ns a row";
-                print("find, " + how, median(() -> pages(skewed, prefetching, false)));
-                print("hashed find, " + how, median(() -> pages(skewed, prefetching, true)));
+                print("find, " + how, median(() -> pages(skewed, prefetching)));
             }
         }
         print("scan of 10 rows, ns", median(() -> scans(false)));
@@ -83,7 +81,6 @@ public final class StoreBenchmark {
                             .forEach(key -> block.put(key, value));
                     loadNanos += apply(group, ++stamps[group], block.build());
                 }
-                keys.forEach(key -> hashed.add(group, key, value));
             }
         }
         IntStream.range(0, Catalogue.GROUPS).forEach(group -> apply(group, frame, Changes.NONE));
@@ -97,7 +94,7 @@ public final class StoreBenchmark {
         return System.nanoTime() - start;
     }
 
-    private double pages(boolean skewed, boolean prefetching, boolean byHash) {
+    private double pages(boolean skewed, boolean prefetching) {
         byte[][] keys = new byte[PAGE_ROWS][];
         int[] groups = new int[PAGE_ROWS];
         long nanos = 0;
@@ -111,7 +108,7 @@ public final class StoreBenchmark {
                 }
             }
             long start = System.nanoTime();
-            sink += byHash ? readHashed(groups, keys, prefetching) : read(groups, keys, prefetching);
+            sink += read(groups, keys, prefetching);
             nanos += System.nanoTime() - start;
         }
         return (double) nanos / PAGES / PAGE_ROWS;
@@ -128,18 +125,6 @@ public final class StoreBenchmark {
                 throw new IllegalStateException("a row is missing");
             }
             bytes += cursor.length();
-        }
-        return bytes;
-    }
-
-    private long readHashed(int[] groups, byte[][] keys, boolean prefetching) {
-        for (int row = 0; prefetching && row < keys.length; row++) {
-            hashed.expect(groups[row], keys[row], keys[row].length);
-        }
-        hashed.prefetch();
-        long bytes = 0;
-        for (int row = 0; row < keys.length; row++) {
-            bytes += hashed.find(groups[row], keys[row], keys[row].length);
         }
         return bytes;
     }
