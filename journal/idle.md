@@ -81,3 +81,9 @@ quarter of a core while code is still being profiled, huge pages cost a tenth, a
 Idle blocks are still synced, four a second. Sealing less often would make every idle group look silent, since the hold is
 500 ms, and a seal that a crash could take back is no seal. Pacing an idle leader would gather its followers'
 acknowledgements, but would delay the first call after a quiet spell.
+
+## With lanes, and a calm director
+
+84 nodes with no application, both compilers and 512 MiB heaps, on 24 cores of a crowded machine, took 0.73 cores in their fifth minute, in one sample of 15 s. The
+replicas' threads took 0.37, compilers 0.22, syncs 0.09 and the [director](collector.md#with-readers) 0.02. Lanes did not show. So the goal of 0.5 is missed,
+mostly by compiling.
