@@ -48,6 +48,8 @@ once, and I do not know each one's share. In the simulator, where code is never 
 - **A deployment missed a group that was being added.** Its nodes then waited for ever for a jar. A seed found it. The command now compares applications after the
   announcement, and a deployment starts again if the groups change under it.
 - **Refusing unknown nodes was too strict.** A replica with an empty disk, and a file from when it was alone, refused its own group. Nodes that are two epochs ahead are now heard.
+- **A message failed with the next one's error** (seed 1020 at `df82d13`). An inbox kept its trial when an earlier message became the next again. A trial now
+  belongs to one sequence number. That seed fails without the fix and passes with it, and no scripted scenario covers it yet.
 - **A kill of the first node to be told ended the command.** The test that kills a node in the middle of a resizing found it.
 
 Two planted bugs, a vote for a replica that is still copying and two votes changed at once, failed 1 of 1,500 seeds and 3 of 1,411. That is thin, so each also has a scripted scenario.

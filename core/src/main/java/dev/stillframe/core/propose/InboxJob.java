@@ -55,6 +55,7 @@ final class InboxJob implements Job {
 
     // These are about the next message.
     private @Nullable Trial trial;
+    private long triedSequence;
     private @Nullable String cause;
     private @Nullable ShrinkSearch search;
     private long retryAt;
@@ -171,8 +172,10 @@ final class InboxJob implements Job {
     }
 
     private boolean handle(Cut cut, Message message) {
-        if (trial == null) {
+        // A block that is discarded can make an earlier message the next again, and a trial is of one message only.
+        if (trial == null || triedSequence != message.sequence()) {
             trial = trialOf(leading, message);
+            triedSequence = message.sequence();
         }
         try {
             Shard heir = heirOf(cut, message);
