@@ -79,5 +79,5 @@ on, at the price of a seventh of the scans. It also showed four refusals on just
 The row cache, the copier, the stream of hashes and the grid's caching relays were 1,087 lines. The store is about 3,000 and
 the feed 1,550, so this part grew. It also does what those did not: versions, scans, many threads, and checking what it is sent.
 
-Each of twelve planted bugs in the store and the feed fails a seed by the 25th. The one that frees a version too early first made
+Each of twelve planted bugs in the store and the feed fails a seed by the 33rd. The one that frees a version too early first made
 the simulator spin for ever on a cycle of versions, so lookups now assert that versions get older.

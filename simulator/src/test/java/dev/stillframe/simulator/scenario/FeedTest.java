@@ -6,10 +6,17 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.feed.Blocks;
+import dev.stillframe.core.ledger.Changes;
+import dev.stillframe.core.link.Tag;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.metrics.Counters;
+import dev.stillframe.core.wire.Decoder;
+import dev.stillframe.core.wire.Encoder;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.Observer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -150,6 +157,47 @@ class FeedTest {
 
         assertThat(count(Counter.FEED_RESTARTS)).isZero();
         assertThat(count(Counter.FEED_REJECTIONS)).isZero();
+    }
+
+    @Test
+    void aBlockWhoseChangesAreNotItsHeadersIsRefused() {
+        stage.update(WRITER, "rates.fill", 1).result();
+        stage.runFor(1_000);
+        List<Blocks.Block> withheld = new ArrayList<>();
+        stage.cluster.observe(new Observer() {
+            @Override
+            public void sent(Machine machine, int to, byte[] batch) {
+                for (Decoder in = new Decoder(batch, Long.BYTES, batch.length - Long.BYTES); in.remaining() > 0; ) {
+                    Tag tag = in.oneOf(Tag.values());
+                    Decoder body = new Decoder(in.bytes());
+                    if (tag == Tag.BLOCKS && machine.node() == SOURCE) {
+                        withheld.addAll(Blocks.read(body).blocks());
+                    }
+                }
+            }
+        });
+        stage.cluster.network().add(LinkFault.cut(stage.cluster.nodes(node -> node > READER), Set.of(READER)));
+        stage.update(WRITER, "rates.raise", 0).result();
+
+        Encoder emptied = new Encoder();
+        new Blocks(
+                        null,
+                        withheld.stream()
+                                .map(block -> new Blocks.Block(block.header(), Changes.NONE))
+                                .toList())
+                .write(emptied);
+        byte[] batch = new Encoder()
+                .i64(0)
+                .u8(Tag.BLOCKS.ordinal())
+                .bytes(emptied.toBytes())
+                .toBytes();
+        reader.replica().receive(SOURCE, batch, 0, batch.length);
+        stage.cluster.network().heal();
+        stage.runFor(1_000);
+
+        assertThat(count(Counter.FEED_REJECTIONS)).isPositive();
+        assertThat(count(Counter.FEED_RESTARTS)).isZero();
+        assertThat(stage.read(READER, "front.rate", 0).outcome()).isEqualTo("2");
     }
 
     @Test
