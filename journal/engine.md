@@ -1,0 +1,87 @@
+# One engine for reads
+
+## The problem
+
+The engine of [pools](pools.md), [rounds](pacing.md), [foresight](round-trips.md) and [reused results](result-reuse.md)
+was built around a page that always waits for rows. Every call went through a queue, a shared view of its frame and lists
+of waiters, and ran on the replica's thread. With a store that has the rows, none of that has anything to do, and it kept
+reads on one core.
+
+## What replaced it
+
+A chain runs in passes. A pass runs each callee inside its caller, and notes what is missing. If nothing is, the read is
+over. Otherwise the next pass walks the tree from the top once everything has come. So there are no queues of calls, and a
+lookup has one owner.
+
+Two choices made it small. A call remembers only its callees, and reads its rows again in each run, so the run that
+finishes is charged the same with no record of costs. And a chain waits for all of its misses, not for each. That gives up
+some overlap between a slow group and the rest, which I did not measure.
+
+| Lines, with imports and comments | Before | After |
+|---|--:|--:|
+| `chain` | 3,002 | 2,331 |
+| `fetch` | 1,918 | 1,078 |
+| `cache` | 330 | 0 |
+| `prefetch` | 0 | 555 |
+| `read` | 1,377 | 2,834 |
+
+"Rebuild reads as one small engine on lanes" (b9c1607) deleted 36 files of 3,317 lines, and took 1,478 more lines out of
+`core` than it put in. I expected the total to stay down. It did not: prefetch, the rehearsal of a new reader and a bounded
+server of rows came after, and `read` doubled, since it now has threads, two kinds of work to relay, and lanes that may stall.
+
+Pools, table copies, corners, the row cache and results kept between reads were deleted without a new measurement: the
+store and its feed do their job. Moving a call to its rows stayed, since nothing else keeps 5,000 dependent gets from
+taking 5,000 round trips. It now also catches a caller whose callees each wait for one group.
+
+## Where a page's time goes
+
+`PagesBenchmark` runs the peak's mix over a real store, from JSON to JSON. With 4 million products, on one lane of a shared
+EPYC host, with four JVMs side by side, the median (and the best) of the last three seconds of three runs:
+
+| µs a page | No prefetch | Learnt prefetch |
+|---|--:|--:|
+| ZGC, the JIT's inlining limited as on voters | 106 (96) | 95 (90) |
+| ZGC, the JDK's inlining | 92 (90) | 92 (80) |
+
+Runs of one variant differed by up to a tenth, and more when the host was busy. **The aim was 35 µs, and it was missed.** A
+prototype had reached that over a flat table with prefetch set by hand, which halved its time. Here prefetch gained a tenth at most.
+A profile at 74 µs says why:
+
+| Share of the lane | |
+|--:|---|
+| 36% | Prefetch, of which 31 points are the store's own descent and waits for memory |
+| 18% | Finding and scanning rows that are then in the cache |
+| 7%, 7%, 7% | Decoding rows, checking values between services, writing JSON |
+| 25% | Calls, metering and the application |
+
+An ordered, versioned store touches several lines of memory for each row, and overlapping them does not make them fewer. The
+store has since been made quicker, and so have the checks. I had guessed that the engine's bookkeeping would be the next
+cost. It was the size of its objects: of 70 KB allocated for a page, 37% were `Call` and `ReadRun`. Moving their rare fields
+aside took the page to 63 KB, together with a change to the checks.
+
+## Learning what to prefetch
+
+The old lookahead knew one pattern: a row under the call's shard key. That misses the seller's four rows of each listing,
+whose key is a field of the item. Now a lane records 24 calls of a method, and counts which field of the argument, or of an
+earlier row, equalled each part of each key. Counting matters: a tier of 0 to 3 often equals a session number by chance.
+For Quillmarket it seeks 69 of 87 rows ahead, and the rest are mostly repeats. The same plan sends early for missing rows, if the guess
+held in nine lessons of ten.
+
+What is learnt belongs to a lane. Keeping it on the method would be simpler, but simulated nodes share loaded code, and a seed would
+not replay. A key that the code computes, such as a folder's parent, is never guessed.
+
+A fifth of a page's calls ask for the same session or tax rate again. A call that called nothing is now answered from the last
+one of its method in the same chain. That needs no record of tables or frames, which is what made reused results large. Its
+gain was not measured apart.
+
+## Relays
+
+- **Slow is not dead.** A fixed timeout would hand a read that stalls one thread to every node in turn. So the sender asks the
+  reader whether it is still at work, and the replica's thread answers.
+- **A reader must give work back.** Seed 331 had a reader that was cut off keep a fresh read until its deadline, though the sender's own
+  group could have answered it. A relayed read that waits is now declined by a quarter of its time.
+- **Falling back can feed itself.** 84 nodes on one machine ended up all running pages. My reading is that starved readers seemed silent, so voters ran
+  pages cold and starved them more. A reader that speaks again within a second now makes its senders four times as patient for 10 s.
+  That is tested in the simulator only.
+- **Timers punish closed loops.** Rounds of 3 ms once took `probe` from 65,800 reads a second to 2,700. Relays and fetches now gather only while
+  the last batch is under way.
