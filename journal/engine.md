@@ -85,3 +85,35 @@ gain was not measured apart.
   That is tested in the simulator only.
 - **Timers punish closed loops.** Rounds of 3 ms once took `probe` from 65,800 reads a second to 2,700. Relays and fetches now gather only while
   the last batch is under way.
+
+## Where it ended
+
+At "Read a plain key's string in one copy" (b185529), `PagesBenchmark` took 71 to 81 µs with 10 million products, G1 and the
+JDK's inlining, and allocated 47 KB. That is the last three seconds of one run.
+
+`peak.toml` on one 32-core machine: 6 groups of 3, scale 0.05, 12,000 pages a second for 10 s after 35 s of warm-up, no
+TLS. One run each, and no page was wrong.
+
+| | µs of CPU a page, on all nodes | Pages' p99, ms |
+|---|--:|--:|
+| The release | 661 | 12.0 |
+| The default readers | 478 | 2.9 |
+| `--any-node` | 691 | 5.2 |
+| `--store-mb 45`, about a quarter of the rows | 644 | 12.0 |
+| `--readers 0` | **922** | 6.2 |
+
+So deleting pools has a price: with no readers a page costs 40% more than it did. Every node then runs a few pages on cold caches, and
+follows every group. Having a few followers stand in as readers would probably win it back, but that is what `--readers` does, and
+I did not build it twice.
+
+`examples/time-reads.sh` on one node with four cores, beside the release on four others of a busy machine. One run of 5 s each:
+
+| Reads a second | The release | Now |
+|---|--:|--:|
+| `probe`, 6 connections | 16,800 | 32,400 |
+| 8 connections | 2,500 | 33,700 |
+| 64 connections | 11,400 | 50,700 |
+| A listing of 100 documents, 64 connections | 6,600 | 10,400 |
+| The same beside edits | 5,500 | 9,200 |
+
+The listing first spent 45% of its lane rebuilding its keys' strings a character at a time, which no page of Quillmarket does.

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** How a row came changes only the time. The reading node's own group holds no service, and the rows are too large for a store. */
 class FetchedRowsTest {
     private static final int NODE = 12;
-    private static final int ROWS = 8;
+    private static final int ROWS = 40;
     private static final int HIDDEN = ROWS;
     private static final long TRIP_MICROS = 15_000;
     private static final byte[] JAR = TestJars.compile("""
@@ -35,7 +35,7 @@ class FetchedRowsTest {
                 @Exposed public static void list(Update cx, @ShardKey int id) { cx.put(TEXTS, id, "x".repeat(70_000 + id)); }
 
                 @Exposed public static int show(Read cx, @ShardKey int id) {
-                    return cx.get(TEXTS, id).get().length() >= 70_008 ? -1 : cx.call(Stock::level, id);
+                    return cx.get(TEXTS, id).get().length() >= 70_040 ? -1 : cx.call(Stock::level, id);
                 }
 
                 @Exposed public static int text(Read cx, @ShardKey int id) { return cx.get(TEXTS, id).get().length(); }
@@ -113,7 +113,7 @@ class FetchedRowsTest {
         stage.cluster.network().add(new LinkFault(others, Set.of(NODE), true, 0.05, 0.2, 0, 5_000));
         int[] added = new int[ROWS];
 
-        for (int step = 0; step < 150; step++) {
+        for (int step = 0; step < 300; step++) {
             int id = random.nextInt(ROWS);
             stage.startRead(NODE, "items.show", id);
             stage.update(0, "stock.add", id).result();
