@@ -89,3 +89,9 @@ cluster every reader is cold at once, and nothing helps but a gentle start.
 Its gain is not yet shown. On a crowded machine, a restarted reader of two lanes that was given 3,000 pages a second answered 98.6% of the first 10 s
 within 30 ms after a rehearsal, and 98.1% without, and refused none either way. A second pair was lost in noise. It was built for a reader that
 takes 10,000 or more, and should go if it does not pay there.
+
+## Restarts in turn
+
+An independent check sent one endless call as reads and as an update. Thirty seconds later two replicas of three, and both readers, restarted within 3 s of each
+other. So nodes now take turns by the cluster clock, which needs no new message, and look at the console's survey before they go.
+With one thread stuck on each of three real replicas, they then restarted 14 to 16 s apart, and each listened again after about a second.

@@ -12,6 +12,7 @@ import dev.stillframe.core.cluster.Settings;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.cluster.Version;
 import dev.stillframe.core.replica.Replica;
+import dev.stillframe.core.survey.Vitals;
 import dev.stillframe.core.wire.MalformedException;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.lane.CallStats;
@@ -40,6 +41,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -233,12 +235,23 @@ final class NodeLoop {
         }
     }
 
+    /** It is asked for again each second, for as long as there is a reason. */
     private void restart(String reason) {
-        if (!stopping && !restarting) {
+        if (!stopping && !restarting && (stalls.areTooManyToWait() || isItsTurnToRestart())) {
             LOG.error("restarting: {}", reason);
             restarting = true;
             loop.execute(() -> Halt.onFailure(this::drain));
         }
+    }
+
+    private boolean isItsTurnToRestart() {
+        replica.survey().poll();
+        Map<Integer, Vitals> answers = replica.survey().answers();
+        return RestartTurns.mayGo(
+                settings.topology(),
+                settings.self(),
+                replica.clockMicros(),
+                node -> Stream.ofNullable(answers.get(node)).anyMatch(Vitals::ready));
     }
 
     private void drain() {

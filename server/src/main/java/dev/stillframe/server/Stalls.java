@@ -28,7 +28,6 @@ final class Stalls {
     void add(Thread thread, long nowNanos) {
         total++;
         stalls.add(new Stall(thread, nowNanos));
-        check(nowNanos);
     }
 
     /** Call this about once a second. */
@@ -39,6 +38,11 @@ final class Stalls {
         } else if (!stalls.isEmpty() && nowNanos - stalls.getFirst().sinceNanos() > LONGEST_NANOS) {
             restart.accept("a thread has been stuck in service code for " + LONGEST_NANOS / 1_000_000_000 + " s");
         }
+    }
+
+    /** Whether to restart even if that leaves the node's group without a majority for a moment. */
+    boolean areTooManyToWait() {
+        return stalls.size() > 4 * MOST_THREADS;
     }
 
     long threads() {

@@ -15,9 +15,11 @@ class StallsTest {
         for (int i = 0; i < Stalls.MOST_THREADS; i++) {
             stalls.add(Thread.currentThread(), 0);
         }
+        stalls.check(0);
         assertThat(restarts).isEmpty();
 
         stalls.add(Thread.currentThread(), 0);
+        stalls.check(0);
         assertThat(restarts).containsExactly("9 threads are stuck in service code");
     }
 
@@ -38,6 +40,7 @@ class StallsTest {
         for (int i = 0; i < 3 * Stalls.MOST_THREADS; i++) {
             stalls.add(ended, i * Stalls.LONGEST_NANOS);
         }
+        stalls.check(Long.MAX_VALUE);
 
         assertThat(restarts).isEmpty();
         assertThat(stalls.threads()).isZero();

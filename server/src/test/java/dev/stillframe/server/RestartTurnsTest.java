@@ -1,0 +1,40 @@
+package dev.stillframe.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.cluster.Topology;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RestartTurnsTest {
+    private static final Topology TOPOLOGY = new Topology(1, 3).withReadersApart(2);
+
+    @Test
+    void replicasGoOneAtATimeAndSoDoReaders() {
+        assertThat(seconds(0, _ -> true)).containsExactly(0L, 1L, 2L);
+        assertThat(seconds(1, _ -> true)).containsExactly(15L, 16L, 17L);
+        assertThat(seconds(2, _ -> true)).containsExactly(30L, 31L, 32L);
+        assertThat(seconds(3, _ -> true)).isNotEmpty().doesNotContainAnyElementsOf(seconds(4, _ -> true));
+    }
+
+    @Test
+    void noneGoesThatItsGroupOrItsClientsCannotSpare() {
+        assertThat(seconds(0, node -> node != 1)).isEmpty();
+        assertThat(seconds(3, node -> node != 4)).isEmpty();
+    }
+
+    @Test
+    void aLoneNodeHasNobodyToWaitFor() {
+        assertThat(RestartTurns.mayGo(new Topology(1, 1), 0, 7_000_000, _ -> false))
+                .isTrue();
+    }
+
+    private static List<Long> seconds(int node, IntPredicate isReady) {
+        return LongStream.range(0, 45)
+                .filter(second -> RestartTurns.mayGo(TOPOLOGY, node, second * 1_000_000, isReady))
+                .boxed()
+                .toList();
+    }
+}
