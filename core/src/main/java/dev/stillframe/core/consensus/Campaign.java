@@ -102,11 +102,11 @@ final class Campaign implements Role {
 
     @Override
     public String waitingFor() {
-        return "an election, which needs a majority that has joined, or one more that is not blank, or every replica"
+        return "it is trying to elect a leader, which after restarts or lost disks takes more than a bare majority"
                 + clause("no answer from", member.names(each -> each != member.self && ballots[each] == null))
                 + clause("refused by", member.names(this::hasRefused))
-                + clause("not joined:", member.names(each -> standing(each) == Standing.RETURNED))
-                + clause("blank:", member.names(each -> standing(each) == Standing.BLANK));
+                + clause("restarted:", member.names(each -> standing(each) == Standing.RETURNED))
+                + clause("empty or damaged disk:", member.names(each -> standing(each) == Standing.BLANK));
     }
 
     private boolean hasRefused(int replica) {

@@ -151,14 +151,14 @@ final class Following implements Role {
     @Override
     public String waitingFor() {
         if (leader == RaftMember.NOBODY) {
-            return member.isAbstaining() ? "another replica to lead, since this one abstains" : "an election";
+            return member.isAbstaining() ? "it is waiting for another replica to lead" : "it is waiting for an election";
         }
         if (diverged) {
-            return "an operator: this replica holds committed entries that the leader " + member.name(leader)
+            return "it holds committed entries that the leader " + member.name(leader)
                     + " lacks, as after a forced election; move its data folder away and start it again";
         }
         return needsCheckpoint
-                ? "a checkpoint, since the log of " + member.name(leader) + " does not reach back far enough"
-                : member.name(leader) + " to bring this replica up to date and commit its joining";
+                ? "it is catching up from a checkpoint, since the log of " + member.name(leader) + " does not reach back far enough"
+                : "it is catching up with " + member.name(leader) + ", and counts toward no majority until then";
     }
 }

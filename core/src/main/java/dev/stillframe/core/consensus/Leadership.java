@@ -154,7 +154,7 @@ final class Leadership implements Role {
 
     @Override
     public String waitingFor() {
-        return "its first entry as leader to commit; not yet held by "
+        return "it leads, but cannot commit until more replicas have its first entry; missing: "
                 + member.names(replica -> (replica == member.self
                                 ? member.log.durableIndex()
                                 : follower(replica).matchIndex())

@@ -251,7 +251,7 @@ final class Machine implements Host, Worker, Raft.Events {
     public String toString() {
         return !isUp()
                 ? "\nr" + index + " is down"
-                : "\nr%d: term %d, leader %d, log %d..%d, commit %d, waiting for %s"
+                : "\nr%d: term %d, leader %d, log %d..%d, commit %d: %s"
                         .formatted(
                                 index,
                                 raft.term(),

@@ -49,7 +49,7 @@ class ReturningReplicaTest {
         group.run(5_000);
         assertThat(group.leader()).isEmpty();
         assertThat(group.raft(2).waitingFor())
-                .contains("no answer from g0-r0", wiped ? "blank: g0-r1" : "not joined: g0-r1");
+                .contains("no answer from g0-r0", wiped ? "empty or damaged disk: g0-r1" : "restarted: g0-r1");
 
         group.machine(0).start();
         group.runUntil(group::isSettled);
