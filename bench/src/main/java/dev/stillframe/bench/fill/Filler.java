@@ -82,7 +82,7 @@ final class Filler {
                 + "\",\"from\":" + step.from() + ",\"to\":" + step.to() + "}";
     }
 
-    /** The table under "Loading" in {@code docs/quillmarket.md}. */
+    /** The table under "Loading" in {@code examples/quillmarket/CONTRACT.md}. */
     static List<Step> steps(Market market, Shard shard) {
         Data data = market.data();
         int perSeller = Math.max(USUAL_PRODUCTS_PER_SELLER, Math.ceilDiv(data.products(), data.sellers()));

@@ -1,5 +1,5 @@
 /**
- * Quillmarket as {@code docs/quillmarket.md} describes it: its services, its seeded data and its calls. It shares no
+ * Quillmarket as {@code examples/quillmarket/CONTRACT.md} describes it: its services, its seeded data and its calls. It shares no
  * code with the application, so that a mistake there is not repeated here.
  */
 package dev.stillframe.bench.market;

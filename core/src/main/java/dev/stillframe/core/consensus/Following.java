@@ -151,14 +151,17 @@ final class Following implements Role {
     @Override
     public String waitingFor() {
         if (leader == RaftMember.NOBODY) {
-            return member.isAbstaining() ? "it is waiting for another replica to lead" : "it is waiting for an election";
+            return member.isAbstaining()
+                    ? "it is waiting for another replica to lead"
+                    : "it is waiting for an election";
         }
         if (diverged) {
             return "it holds committed entries that the leader " + member.name(leader)
                     + " lacks, as after a forced election; move its data folder away and start it again";
         }
         return needsCheckpoint
-                ? "it is catching up from a checkpoint, since the log of " + member.name(leader) + " does not reach back far enough"
+                ? "it is catching up from a checkpoint, since the log of " + member.name(leader)
+                        + " does not reach back far enough"
                 : "it is catching up with " + member.name(leader) + ", and counts toward no majority until then";
     }
 }
