@@ -1,5 +1,7 @@
 # Home cores
 
+Home cores have been removed: pages now run on [readers' lanes](lanes.md).
+
 ## The problem
 
 84 nodes on one machine spend most of it [waking up](warm-up.md#84-nodes-on-one-machine). A node that runs no pages was scheduled

@@ -1,5 +1,7 @@
 # Moving rows, not calls
 
+The row cache has been replaced by [the store](store.md). Rows that it lacks are still fetched as described here.
+
 ## The problem
 
 A page is 87 sub-reads, up to seven deep, and a product page is two such waves. The design sends each call to a replica

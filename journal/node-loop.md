@@ -1,5 +1,7 @@
 # The node's loop, and what a batch costs
 
+Clients' sockets and reads have since left this loop for [lanes](lanes.md).
+
 ## The problem
 
 At the peak each node takes about 700 pages a second and exchanges a batch with each of a dozen peers in every turn.

@@ -1,5 +1,7 @@
 # Overload: refusing in time
 
+Offers to other nodes have been replaced by [lanes that refuse on arrival](lanes.md).
+
 ## The problem
 
 At twice the highest rate, the excess should be refused at once. On one machine, 6 groups of 3 that were offered 50,000 pages

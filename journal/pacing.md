@@ -1,6 +1,6 @@
 # Pacing, and the slowest replica
 
-This is the design in which every node ran its own reads. [Pools](pools.md) followed from it, and changed the pace.
+This is the design in which every node ran its own reads. [Pools](pools.md) followed from it, and [readers](engine.md) have replaced both.
 
 ## The problem
 

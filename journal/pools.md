@@ -1,5 +1,7 @@
 # Pools: fewer nodes run the pages
 
+Pools have been replaced by readers, each with [a store of every row](store.md) and [one engine](engine.md).
+
 ## The problem
 
 At the peak a page cost 588 µs and its p99 was 102 ms ([pacing.md](pacing.md)). Each of 84 nodes ran 750 pages a second

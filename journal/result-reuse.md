@@ -1,5 +1,7 @@
 # Reusing results
 
+The reuse of results has been removed: [the engine](engine.md) runs every page from [the store](store.md).
+
 ## The problem
 
 Running calls was 40% of a page's CPU on 5 groups of 3, at about 1.5 µs for each of 87 calls. Four of a listing's ten calls

@@ -1,5 +1,7 @@
 # Fewer round trips for a page
 
+Table copies and readied rows have been replaced by [the store](store.md), and by [the engine's prefetching](engine.md#learning-what-to-prefetch).
+
 ## The problem
 
 With [pools](pools.md) a round trip was about 3.5 ms, and a product page needed four in a row: the product, then its price

@@ -1,5 +1,7 @@
 # A wiped replica with 1 GB of state
 
+The shortcut past a long log has been removed, since [the log now holds outcomes](outcomes.md) and a replay runs no code.
+
 A replica with 0.36 GB had taken 29 s to be ready after a wipe, against a target of 1 GB in 30 s. The guess was that
 transfer or the checkpoint's load was slow. Neither had run at all.
 

@@ -1,5 +1,7 @@
 # What an update costs
 
+Early reads and gathering by followers have been replaced by [order without clocks](order.md) and [crowded blocks](cheap-voters.md).
+
 ## The problem
 
 Checkout's p99 was 61 to 70 ms while plain updates had 33. And `auth`'s one leader was saturated by the 15,000 logins a

@@ -1,5 +1,7 @@
 # Where an update is tried, and what certifies it
 
+Applying before the commit has been replaced by [outcomes in the log](outcomes.md), and the choice of a chained update's frame by [order without clocks](order.md).
+
 These choices were made before there was anything to measure, by counting round trips. The alternatives were not built.
 
 ## Validating on the leader

@@ -1,5 +1,7 @@
 # Warming up
 
+The pools and their runners that this mentions have been replaced by [readers, which rehearse](lanes.md).
+
 ## The problem
 
 A new cluster failed `peak.toml` where a warm one passed, and its p99 stayed over 30 ms for 35 s past the file's warm-up. A
