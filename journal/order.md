@@ -91,6 +91,15 @@ and the reads can take the frame before.
   moment that it wakes, with a trailing replica beside it, made that 3 in 496. One bug is still missed by 2,000 seeds: an
   update that takes a missing word for a good one. `OrderTest` catches it.
 
+## What 100,000 seeds found
+
+Five stale reads, with two causes.
+
+- **"A majority of one needs no echo."** True only of the one that votes. While a group shrank to one replica, a leader that had
+  been deposed without knowing it heard of the new size, and confirmed its own words (seeds 21072122, a `fresh` read, and 21026113).
+- **Only a jump ahead counted as a sign of suspension.** A wall clock that was set back while the machine slept hid it
+  (21015360, 21051478, 21070442). Any jump now drops the anchors, which costs one round trip.
+
 ## A pause with no sign
 
 A machine that wakes with every clock stopped cannot know it, and an anchor from before the pause looks young. Only a round trip for each

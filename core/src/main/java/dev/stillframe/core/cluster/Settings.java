@@ -112,6 +112,11 @@ public final class Settings {
         return group() != Topology.NO_GROUP;
     }
 
+    /** Whether it is a majority by itself. In a group that is shrinking to one, another replica may still think that it leads. */
+    public boolean isSoleVoter() {
+        return hasGroup() && topology().voting() == 1 && replica() == 0;
+    }
+
     /** It may gain or lose the role while it runs. */
     public boolean isReader() {
         return topology.isReader(self);

@@ -18,7 +18,7 @@ public final class Frames {
     private static final long ROUND_MICROS = 8_000;
     /** For this long after a read, a node keeps itself informed. */
     private static final long DEMAND_MICROS = 5_000_000;
-    /** A clock that jumps this far ahead of the monotonic one may mean that the machine was suspended. */
+    /** A clock that jumps this far against the monotonic one may mean that the machine was suspended. */
     private static final long JUMP_MICROS = 100_000;
     /** For a node whose own leader is silent, or that has none: the age of an anchor that shows it well informed. */
     private static final long PROMPT_MICROS = 2 * Questions.LISTEN_MICROS;
@@ -64,7 +64,7 @@ public final class Frames {
     public Choice choose(long token, boolean fresh) {
         long now = node.host().monotonicMicros();
         noteDemand(now);
-        boolean suspended = node.host().wallMicros() - now - view.wallLeadMicros() > JUMP_MICROS;
+        boolean suspended = hasJumped(view.wallLeadMicros(), node.host().wallMicros() - now);
         return new Choice(this, token, now, fresh || suspended ? now : now - stalenessMicros);
     }
 
@@ -164,12 +164,17 @@ public final class Frames {
     private void watchForSuspension() {
         long wallLead = node.host().wallMicros() - node.host().monotonicMicros();
         long offset = node.clock().isSet() ? node.clock().offset() : 0;
-        if (wallLead - wallLeadMicros > JUMP_MICROS || (clockOffset != 0 && offset - clockOffset > JUMP_MICROS)) {
+        if (hasJumped(wallLeadMicros, wallLead) || (clockOffset != 0 && hasJumped(clockOffset, offset))) {
             node.counters().increment(Counter.CLOCK_JUMPS);
             anchors.forget(node.now() - 1);
         }
         wallLeadMicros = wallLead;
         clockOffset = offset;
+    }
+
+    /** A jump back counts too, since a clock that is set back can hide a suspension's jump ahead. */
+    private static boolean hasJumped(long leadBefore, long lead) {
+        return Math.abs(lead - leadBefore) > JUMP_MICROS;
     }
 
     private View nextView() {

@@ -137,7 +137,7 @@ public final class Horizon {
     }
 
     boolean isConfirmed(long pulseAt) {
-        return followedAt >= pulseAt || node.topology().majority() == 1;
+        return followedAt >= pulseAt || node.settings().isSoleVoter();
     }
 
     long inTouchUntil() {

@@ -89,8 +89,7 @@ final class Replication implements Raft.Events {
 
     /** Whether it may stop without leaving its group to an election. */
     boolean hasHandedOver() {
-        return !raft.isLeader()
-                || (node.topology().voting() == 1 && node.settings().replica() == 0);
+        return !raft.isLeader() || node.settings().isSoleVoter();
     }
 
     /** Applies more of the log, and returns true once that is done, and its code is loaded or cannot be. */

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two groups of three, A and B, that stamp a first update in A and a second in B in the wrong order. */
 class OrderTest {
@@ -137,13 +139,15 @@ class OrderTest {
         assertThat(pins.getFirst().toString()).contains("the order of their updates is unknown");
     }
 
-    @Test
-    void aWallClockThatWasPutRightKeepsAWokenNodeWithinTheStalenessLimit() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, -3_600 * SECOND})
+    void aWallClockThatHasJumpedKeepsAWokenNodeWithinTheStalenessLimit(long wallError) {
         Machine sleeper = cluster.machine((cluster.awaitLeader(0).node() + 1) % 3);
         sleeper.suspend(false, () -> {});
         cluster.isolate(node -> node == sleeper.node());
         put(3, IN_A, "first");
         cluster.timeline().runFor(3 * SECOND);
+        sleeper.clocks().misset(wallError);
         sleeper.resume();
 
         assertThat(answer(sleeper.node(), IN_A, ONE, null)).isNull();

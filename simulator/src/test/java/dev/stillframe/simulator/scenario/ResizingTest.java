@@ -2,10 +2,13 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.app.ApplicationJar;
+import dev.stillframe.core.call.Consistency;
 import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.cluster.NextEpoch;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.host.MemoryDisk;
+import dev.stillframe.examples.probe.Probe;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.List;
@@ -64,6 +67,32 @@ class ResizingTest {
         }
 
         assertThat(role(0)).isEqualTo("leader");
+    }
+
+    @Test
+    void aDeposedLeaderThatLosesItsVoteCannotVouchForItself() {
+        var stage = new Stage(
+                ApplicationJar.of(Probe.class),
+                new Topology(1, 3).withReaders(List.of(0, 1)),
+                Limits.DEFAULTS,
+                256 << 20,
+                1);
+        cluster = stage.cluster;
+        Machine deposed = cluster.awaitLeader(0);
+        assertThat(deposed.node()).isEqualTo(2);
+        deposed.pause();
+        cluster.isolate(node -> node == deposed.node());
+        while (cluster.topology().voting() > 1) {
+            settle(NextEpoch.resize(cluster.topology(), 1));
+        }
+        assertThat(stage.update(0, "cell-0.put", "{'key':'a','value':'new'}").code())
+                .isEqualTo("ok");
+
+        deposed.hear(cluster.topology());
+        deposed.resume();
+        var read = stage.read(deposed.node(), "cell-0.walk", "{'keys':['a'],'calls':[]}", Consistency.FRESH, false);
+
+        assertThat(read.outcome()).isEqualTo("unavailable");
     }
 
     @Test
