@@ -30,7 +30,7 @@ final class ShapeOptions {
             names = "--readers",
             paramLabel = "N",
             description =
-                    "Nodes that keep every group's rows, and serve reads. Followers take the role, and any more have no vote. Default: one for every 8 hosts, from 2 to 24.")
+                    "Nodes that keep every group's rows, and serve reads. Followers take the role, and any more have no vote. Default: one for every 3 hosts, from 2 to 24.")
     @Nullable
     Integer readers;
 

@@ -9,8 +9,8 @@ import java.util.stream.Collectors;
 
 /** How many readers a cluster has unless told otherwise, and which followers they are. */
 public final class ReaderChoice {
-    /** A few busy readers cost far less than many idle ones, since each follows every change of every group. */
-    private static final int HOSTS_FOR_EACH = 8;
+    /** Each reader follows every change of every group, so few are cheaper. But one on a small host has only one lane. */
+    private static final int HOSTS_FOR_EACH = 3;
 
     /** So that reads have somewhere to go while one is down. */
     private static final int LEAST = 2;
