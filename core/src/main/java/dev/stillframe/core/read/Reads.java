@@ -42,6 +42,9 @@ public final class Reads {
     /** An offer to another node costs this much credit. Each read that is stuck earns 1, and an offer that helped twice its cost. */
     private static final int OFFER_COST = 16;
 
+    /** With this many reads waiting for a frame, a reader offers them to other readers only. */
+    private static final int FLOOD = 128;
+
     private static final int MOST_CREDIT = 256 * OFFER_COST;
 
     /** With this many reads open while some wait for rows, batching their fetches is worth a moment's delay. */
@@ -213,7 +216,9 @@ public final class Reads {
             return;
         }
         credit -= OFFER_COST;
-        relays.send(work, deadlineAt, targets.others(), outcome -> {
+        // A busy reader's excess would set every voter filling a store and compiling, and so slow the seals it awaits.
+        boolean flooded = node.settings().isReader() && frames.count() >= FLOOD;
+        relays.send(work, deadlineAt, flooded ? targets.readers() : targets.others(), outcome -> {
             if (outcome instanceof Outcome.Replied(Answer _, int _)) {
                 credit = Math.min(MOST_CREDIT, credit + 2 * OFFER_COST);
             }
