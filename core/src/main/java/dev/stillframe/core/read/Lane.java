@@ -216,7 +216,7 @@ public final class Lane {
 
     /** The consensus round that each call of a replicated read pays in its group. */
     Extras.Gate gate(long deadlineAt) {
-        return (group, passed, refused) -> toReplica(() -> reads.barrier(
+        return (group, passed, refused) -> toReplica(() -> reads.barriers.pass(
                 group, deadlineAt, failure -> post(failure == null ? passed : () -> refused.accept(failure))));
     }
 

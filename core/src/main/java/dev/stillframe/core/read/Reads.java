@@ -1,7 +1,6 @@
 package dev.stillframe.core.read;
 
 import dev.stillframe.core.call.Answer;
-import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.call.Response;
@@ -15,8 +14,6 @@ import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.node.Node;
 import dev.stillframe.core.proof.Proofs;
 import dev.stillframe.core.store.Store;
-import dev.stillframe.core.submit.Command;
-import dev.stillframe.core.submit.Submissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -35,9 +32,16 @@ public final class Reads {
             Frames frames,
             Fetches fetches,
             Catalogs catalogs,
-            Submissions submissions,
+            Barriers barriers,
             Proofs proofs,
             @Nullable OwnRows own) {}
+
+    /** All that reads need of updates, which are built on them. */
+    @FunctionalInterface
+    public interface Barriers {
+        /** Has a group commit a block, and gives null or why it did not. */
+        void pass(int group, long deadlineAt, Consumer<@Nullable Failure> done);
+    }
 
     /** An offer to another node costs this much credit. Each read that is stuck earns 1, and an offer that helped twice its cost. */
     private static final int OFFER_COST = 16;
@@ -63,7 +67,7 @@ public final class Reads {
     final Proofs proofs;
     final Assignments assignments;
     final Rehearsal rehearsal;
-    private final Submissions submissions;
+    final Barriers barriers;
     private final RelayTargets targets;
     private final Relays relays;
     private final RelayServer server;
@@ -85,7 +89,7 @@ public final class Reads {
         this.fetches = parts.fetches();
         this.catalogs = parts.catalogs();
         this.proofs = parts.proofs();
-        this.submissions = parts.submissions();
+        this.barriers = parts.barriers();
         this.footprint = new Footprint(node.settings().heapBytes());
         this.mailbox = new Mailbox(() -> wake.run());
         this.assignments = new Assignments(node);
@@ -228,17 +232,6 @@ public final class Reads {
 
     void toGroup(int group, Work work, long deadlineAt, Consumer<Outcome> done) {
         relays.send(work, deadlineAt, targets.replicasOf(group, fetches.steadyReplica(group)), done);
-    }
-
-    /** Has a group commit a block, and gives null or why it did not. */
-    void barrier(int group, long deadlineAt, Consumer<@Nullable Failure> done) {
-        submissions.submit(
-                group,
-                new Command.Barrier(),
-                0,
-                deadlineAt,
-                (response, _) -> done.accept(
-                        response instanceof Failure failure ? new Failure(Code.UNAVAILABLE, failure.message()) : null));
     }
 
     void load(byte @Nullable [] deployment, long deadlineAt, Runnable loaded) {

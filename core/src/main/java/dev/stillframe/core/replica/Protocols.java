@@ -75,6 +75,6 @@ final class Protocols {
         this.updates = new Updates(node, serviceJobs, knowsCodeAt, catalogs, frames, tokens, submissions);
         this.exports = new Exports(node, frames, catalogs, tokens);
         this.proofs = new Proofs(node, own, tokens);
-        this.reads = new Reads(node, new Reads.Parts(store, frames, fetches, catalogs, submissions, proofs, own));
+        this.reads = new Reads(node, new Reads.Parts(store, frames, fetches, catalogs, submissions::barrier, proofs, own));
     }
 }

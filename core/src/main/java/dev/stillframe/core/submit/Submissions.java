@@ -1,5 +1,6 @@
 package dev.stillframe.core.submit;
 
+import java.util.function.Consumer;
 import dev.stillframe.core.block.Identity;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
@@ -170,6 +171,17 @@ public final class Submissions {
             adrift = true;
             submission.inDoubt &= !redirect.neverProposed();
         }
+    }
+
+    /** Has a group commit a block, and gives null or why it did not. */
+    public void barrier(int group, long deadlineAt, Consumer<@Nullable Failure> done) {
+        submit(
+                group,
+                new Command.Barrier(),
+                0,
+                deadlineAt,
+                (response, _) -> done.accept(
+                        response instanceof Failure failure ? new Failure(Code.UNAVAILABLE, failure.message()) : null));
     }
 
     /** A command sent to a dead leader would stay in doubt until the next is elected, so none is for a while. */
