@@ -56,6 +56,35 @@ class StuckReadsTest {
         }
     }
 
+    @Test
+    void updatesThatCallOneCostOneThreadBetweenThem(@TempDir Path dir) throws IOException {
+        var plan = TestCluster.plan(1, 1).withLimits(Limits.DEFAULTS.with(Limit.STEPS, Integer.MAX_VALUE));
+        try (var cluster = TestCluster.start(plan, dir)) {
+            cluster.admin().deploy(TestJars.compile("""
+                    @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
+                    @Service(name = "front") class Front {
+                        @Exposed public static int ask(Update cx, int size) { return cx.call(Back::lower, size); }
+                    }
+                    @Service(name = "back") class Back {
+                        public static int lower(Read cx, int size) { return "Σ".repeat(size).toLowerCase().length(); }
+                    }
+                    """), 1);
+            cluster.succeed(0, "update/front/ask", "1");
+
+            cluster.call(0, "update/front/ask", "60000", SOON);
+            eventually(
+                    "its thread is given up",
+                    () -> log(cluster).contains("gave up on the thread that runs back.lower"));
+            for (int i = 0; i < 3; i++) {
+                assertThat(cluster.call(0, "update/front/ask", "60000", SOON).message())
+                        .contains("back.lower keeps a thread");
+            }
+
+            cluster.succeed(0, "update/front/ask", "2");
+            assertThat(log(cluster)).containsOnlyOnce("gave up on the thread");
+        }
+    }
+
     private static String log(TestCluster cluster) {
         try {
             return Files.readString(cluster.nodes.logFile(0));

@@ -28,6 +28,7 @@ final class Assignments {
     private static final class Assignment {
         final Work work;
         final Task.Sender sender;
+        final long startedAt;
         final long deadlineAt;
         final boolean slow;
         final Consumer<Outcome> done;
@@ -38,9 +39,11 @@ final class Assignments {
         @Nullable
         Task task;
 
-        Assignment(Work work, Task.Sender sender, long deadlineAt, boolean slow, Consumer<Outcome> done) {
+        Assignment(
+                Work work, Task.Sender sender, long startedAt, long deadlineAt, boolean slow, Consumer<Outcome> done) {
             this.work = work;
             this.sender = sender;
+            this.startedAt = startedAt;
             this.deadlineAt = deadlineAt;
             this.slow = slow;
             this.done = done;
@@ -55,6 +58,7 @@ final class Assignments {
 
     private final List<Lane> lanes = new ArrayList<>();
     private final Set<Assignment> open = new LinkedHashSet<>();
+    private final StalledCalls stalled = new StalledCalls();
     private @Nullable Lane last;
     private boolean hadLanes;
     private int longReads;
@@ -79,7 +83,9 @@ final class Assignments {
 
     /** Gives a lane no more, and what it had to the others, but for the call that keeps its thread. */
     void retire(Lane lane) {
-        lanes.remove(lane);
+        if (lanes.remove(lane)) {
+            stalled.add(lane, node.now());
+        }
         last = null;
         for (Assignment assignment : open) {
             if (assignment.lane == lane && !isRunning(assignment)) {
@@ -91,11 +97,11 @@ final class Assignments {
 
     /** {@code done} is called once, by the deadline. The result says which task has the work, once one does. */
     Supplier<@Nullable Task> assign(Work work, Task.Sender sender, long deadlineAt, Consumer<Outcome> done) {
-        return start(new Assignment(work, sender, deadlineAt, false, done));
+        return start(new Assignment(work, sender, node.now(), deadlineAt, false, done));
     }
 
     Supplier<@Nullable Task> assignSlow(Work work, Task.Sender sender, long deadlineAt, Consumer<Outcome> done) {
-        Assignment assignment = new Assignment(work, sender, deadlineAt, true, done);
+        Assignment assignment = new Assignment(work, sender, node.now(), deadlineAt, true, done);
         if (assignment.isLongRead() && longReads >= MOST_LONG_READS) {
             String why = nameOf(work) + " runs long, and this node has " + MOST_LONG_READS + " such reads under way";
             done.accept(Outcome.refused(new Failure(Code.OVERLOADED, why)));
@@ -112,6 +118,8 @@ final class Assignments {
         for (Assignment assignment : List.copyOf(open)) {
             if (node.now() >= assignment.deadlineAt + GRACE_MICROS) {
                 end(assignment, Outcome.refused(lateness(assignment)));
+            } else if (assignment.lane == null && isHopeless(assignment)) {
+                end(assignment, Outcome.refused(keepsAThread(assignment)));
             } else if (assignment.lane == null) {
                 give(assignment);
             } else {
@@ -119,6 +127,10 @@ final class Assignments {
             }
         }
         node.timers().wakeAt(nextDueAt);
+    }
+
+    void codeChanged() {
+        stalled.forget();
     }
 
     int count() {
@@ -136,8 +148,16 @@ final class Assignments {
         return () -> assignment.task;
     }
 
+    /** The same call has already kept a thread for longer than this one may. */
+    private boolean isHopeless(Assignment assignment) {
+        return stalled.microsOf(assignment.work.request(), node.now())
+                > Math.max(0, assignment.deadlineAt - assignment.startedAt);
+    }
+
+    /** A call waits while its like is stalled, so that repeats of it cost the node no more threads. */
     private void give(Assignment assignment) {
-        Lane lane = leastBusy(assignment.slow);
+        boolean held = stalled.microsOf(assignment.work.request(), node.now()) != StalledCalls.NOT_STALLED;
+        Lane lane = held ? null : leastBusy(assignment.slow);
         assignment.lane = lane;
         nextDueAt =
                 Math.min(nextDueAt, lane == null ? node.now() + GRACE_MICROS : assignment.deadlineAt + GRACE_MICROS);
@@ -185,11 +205,15 @@ final class Assignments {
     private Failure lateness(Assignment assignment) {
         Task task = assignment.task;
         return task != null && isRunning(assignment) && task.hasKeptItsThread(node.now())
-                ? new Failure(
-                        Code.OVER_BUDGET,
-                        nameOf(assignment.work)
-                                + " keeps a thread for longer than its deadline: give it less to do in one call")
+                ? keepsAThread(assignment)
                 : new Failure(Code.DEADLINE, nameOf(assignment.work) + " missed its deadline, waiting for a thread");
+    }
+
+    private static Failure keepsAThread(Assignment assignment) {
+        return new Failure(
+                Code.OVER_BUDGET,
+                nameOf(assignment.work)
+                        + " keeps a thread for longer than its deadline: give it less to do in one call");
     }
 
     private static boolean isRunning(Assignment assignment) {

@@ -145,6 +145,7 @@ public final class Reads {
         fetches.checkLoans();
         if (code != catalogs.latest()) {
             code = catalogs.latest();
+            assignments.codeChanged();
             assignments.lanes().forEach(lane -> lane.post(lane.chains::forgetCode));
         }
         if (ownLanes != null) {
