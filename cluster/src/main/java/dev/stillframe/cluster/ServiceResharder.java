@@ -90,7 +90,9 @@ public final class ServiceResharder {
                 body,
                 reply -> switch (reply.path("stage").asText()) {
                     case "done" -> null;
-                    case "copying" -> service + ": copied " + reply.path("rows") + " rows into " + shards + " shards";
+                    case "copying" ->
+                        service + ": copied " + reply.path("rows") + " rows and later changes into " + shards
+                                + " shards";
                     default -> service + ": deleted " + reply.path("rows") + " old rows";
                 });
     }

@@ -10,19 +10,24 @@ import dev.stillframe.core.cluster.Limits;
 import dev.stillframe.core.ledger.StateKeys;
 import dev.stillframe.core.state.Entry;
 import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.wire.Encoder;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
- * Tells an operator which parts of a service's rows could be their shard key, going by the first rows of this group's shards.
+ * Tells an operator which parts of a service's rows could be their shard key, going by a sample from this group's shards.
  * It only helps to choose: the resharding checks the choice against every row.
  */
 public final class KeySurvey {
     private static final int ROWS = 200;
+    private static final int LONGEST_PREFIX = 128;
+    private static final long MOST_BYTES = 1 << 20;
 
     private KeySurvey() {}
 
@@ -38,8 +43,8 @@ public final class KeySurvey {
             out.writeObjectFieldStart("tables");
             for (TableType table : shards.getFirst().service().tables()) {
                 Map<Shard, List<Entry>> sample = new LinkedHashMap<>();
-                own.forEach(shard -> sample.put(
-                        shard, StateKeys.ofTable(state, shard.prefixOf(table), Math.ceilDiv(ROWS, own.size()))));
+                own.forEach(shard ->
+                        sample.put(shard, sampleOf(state, shard.prefixOf(table), Math.ceilDiv(ROWS, own.size()))));
                 if (sample.values().stream().anyMatch(rows -> !rows.isEmpty())) {
                     out.writeObjectFieldStart(table.name());
                     for (RowKey key : RowKey.all(table)) {
@@ -50,6 +55,33 @@ public final class KeySurvey {
             }
             out.writeEndObject();
         }));
+    }
+
+    /**
+     * Rows whose keys part as early as can be, since a table's first rows may all have one shard key. It takes the first row
+     * under each prefix of one length, and lengthens that until there are enough.
+     */
+    private static List<Entry> sampleOf(Rows state, long table, int wanted) {
+        byte[] start = new Encoder(Long.BYTES).i64(table).toBytes();
+        byte[] end = StateKeys.after(start);
+        Map<byte[], Entry> sample = new TreeMap<>(Arrays::compareUnsigned);
+        long bytes = 0;
+        for (int length = start.length + 1; length <= LONGEST_PREFIX && sample.size() < wanted; length++) {
+            byte[] from = start;
+            while (sample.size() < wanted && bytes < MOST_BYTES && Arrays.compareUnsigned(from, end) < 0) {
+                List<Entry> next = state.scan(from, end, 1, 0, false);
+                if (next.isEmpty()) {
+                    break;
+                }
+                Entry row = next.getFirst();
+                bytes += sample.put(row.key(), row) == null ? row.value().length : 0;
+                from = StateKeys.after(Arrays.copyOf(row.key(), length));
+            }
+        }
+        if (sample.size() < wanted) {
+            StateKeys.ofTable(state, table, wanted).forEach(row -> sample.put(row.key(), row));
+        }
+        return List.copyOf(sample.values());
     }
 
     /** Or 0, if one of them does not pick the shard that its row is in. */

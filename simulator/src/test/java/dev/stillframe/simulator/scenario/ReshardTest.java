@@ -49,6 +49,10 @@ class ReshardTest {
                     cx.put(NOTES, new Note(product, cents), "");
                     return cents;
                 }
+                @Exposed public static void pile(Update cx) {
+                    int first = cx.scan(NOTES, null, null, 1).getFirst().key().product();
+                    for (int number = 1; number <= 300; number++) { cx.put(NOTES, new Note(first, number), ""); }
+                }
                 @Exposed public static void stray(Update cx) { cx.put(CENTS, 5000 + cx.shard(), 0); cx.put(CENTS, 5001 - cx.shard(), 0); }
                 @Exposed public static void odd(Update cx) { cx.put(ODD, "total", 1); }
                 public static int cents(Read cx, @ShardKey int product) { return cx.get(CENTS, product).orElseThrow(); }
@@ -283,6 +287,18 @@ class ReshardTest {
         assertThat(request("front", 2, Map.of()).message()).contains("deployed without shards");
         assertThat(request("prices", 3, PRICES).message()).contains("a divisor or a multiple");
         assertThat(stage.read(0, "front.totals", "{}").outcome()).isEqualTo("[2,1002,1000,0]");
+    }
+
+    @Test
+    void aSurveyLooksBeyondTheManyRowsOfOneShardKey() {
+        stage.update(0, "prices-0.pile", "{}").result();
+        stage.update(0, "prices-1.pile", "{}").result();
+
+        assertThat(stage.administer(0, 0, new Command.SurveyKeys("prices"))
+                        .body()
+                        .at("/tables/notes/key.product")
+                        .asInt())
+                .isGreaterThan(20);
     }
 
     @Test
