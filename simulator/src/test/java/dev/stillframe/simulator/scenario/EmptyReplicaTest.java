@@ -3,6 +3,7 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.call.Consistency;
 import dev.stillframe.core.host.MemoryDisk;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.simulator.Machine;
@@ -52,8 +53,9 @@ class EmptyReplicaTest {
 
         assertThat(victim.replica().isReady()).isTrue();
         assertThat(victim.replica().counters().get(Counter.BLOCKS_REPRODUCED)).isLessThanOrEqualTo(200);
-        stage.runFor(500);
-        assertThat(stage.read(victim.node(), "shop.get", "{}").outcome()).isEqualTo("200");
+        assertThat(stage.read(victim.node(), "shop.get", "{}", Consistency.FRESH, false)
+                        .outcome())
+                .isEqualTo("200");
         stage.assertUnharmed();
     }
 

@@ -104,10 +104,12 @@ class HotLeaderTest {
         assertThat(total()).isEqualTo(outcomes.stream().filter("null"::equals).count());
     }
 
-    /** An update each millisecond. */
+    /** An update each millisecond, beside enough reads to make the door a busy node. */
     private void flood(int door, int millis) {
         for (int passed = 0; passed < millis; passed++) {
-
+            for (int i = 0; i < 8; i++) {
+                stage.startRead(door, "tally.total", 1 + 8 * updates.size() + i);
+            }
             updates.add(stage.startUpdate(door, "tally.add", 1, null));
             stage.runFor(1);
         }

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.Test;
  * is reached in a state in which it expects such a message.
  */
 class LinkMessageFuzzTest {
-    private static final int STOPS = Integer.getInteger("stops", 6);
+    private static final int STOPS = Integer.getInteger("stops", 8);
     private static final int MUTANTS_OF_EACH_TAG = 150;
     private static final byte[] EDGES = {0, 1, 2, 0x7F, (byte) 0x80, (byte) 0xFF};
 
@@ -74,7 +74,8 @@ class LinkMessageFuzzTest {
             SplittableRandom random = new SplittableRandom(seed);
             Limits limits = Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 2_000);
 
-            Stage stage = new Stage(JAR, new Topology(2, 3).withReaders(List.of(4, 5)), limits, 16 << 20, seed);
+            Stage stage = new Stage(
+                    JAR, new Topology(seed % 8 < 6 ? 2 : 4, 3).withReaders(List.of(4, 5)), limits, 16 << 20, seed);
             Map<Tag, ArrayDeque<Sent>> recent = recordWhileBusy(stage, random);
             for (Tag tag : recent.keySet()) {
                 List<Sent> samples = List.copyOf(recent.get(tag));
@@ -101,7 +102,7 @@ class LinkMessageFuzzTest {
             return true;
         } catch (IllegalStateException e) {
             // Peers are trusted, so a replica stops if one of them contradicts another.
-            assertThat(e).hasMessageContaining("heights");
+            assertThat(e).hasMessageStartingWith("one frame has two heights");
             return false;
         }
     }
