@@ -48,6 +48,7 @@ final class Protocols {
     final Exports exports;
 
     final Survey survey;
+    final boolean startedAsReader;
 
     Protocols(Node node) throws IOException {
         this.serviceJobs = new ServiceJobs(node);
@@ -57,6 +58,7 @@ final class Protocols {
         this.voter = node.settings().hasGroup() ? new Voter(node, serviceJobs, leaders, horizon, frames) : null;
         this.store = Store.of(node.settings());
         this.survey = new Survey(node);
+        this.startedAsReader = node.settings().isReader();
         this.tokens = new Tokens(node.settings().tokenSecret());
         OwnRows own = voter == null ? null : voter.rows;
         this.fetches = new Fetches(node, store, own);
@@ -75,6 +77,7 @@ final class Protocols {
         this.updates = new Updates(node, serviceJobs, knowsCodeAt, catalogs, frames, tokens, submissions);
         this.exports = new Exports(node, frames, catalogs, tokens);
         this.proofs = new Proofs(node, own, tokens);
-        this.reads = new Reads(node, new Reads.Parts(store, frames, fetches, catalogs, submissions::barrier, proofs, own));
+        this.reads =
+                new Reads(node, new Reads.Parts(store, frames, fetches, catalogs, submissions::barrier, proofs, own));
     }
 }

@@ -121,6 +121,10 @@ final class Statuses {
         if (protocols.voter != null) {
             warnings.addAll(VoterStatuses.warnings(node, protocols.voter.replication));
         }
+        if (node.settings().isReader() && !protocols.startedAsReader) {
+            warnings.add(
+                    "it has become a reader since it started: restart it, to give it a reader's threads and memory");
+        }
         protocols.catalogs.problems().forEach(warnings::add);
         warnings.addAll(protocols.feeds.warnings());
         return warnings;
