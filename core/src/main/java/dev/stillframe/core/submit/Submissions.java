@@ -1,6 +1,5 @@
 package dev.stillframe.core.submit;
 
-import java.util.function.Consumer;
 import dev.stillframe.core.block.Identity;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

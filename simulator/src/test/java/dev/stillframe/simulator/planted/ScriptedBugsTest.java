@@ -30,6 +30,14 @@ class ScriptedBugsTest {
     private static final List<Case> CASES = List.of(
             new Case(
                     new PlantedBug(
+                            "A message takes over the trial of another",
+                            "propose/InboxJob.java",
+                            "trial == null || triedSequence != message.sequence()",
+                            "trial == null"),
+                    "DiscardedMessagesTest",
+                    "noneGetsTheOutcomeOfAnother"),
+            new Case(
+                    new PlantedBug(
                             "A resharding lets updates in while it is frozen",
                             "propose/CallJob.java",
                             "reshard.holds(request.service())",
