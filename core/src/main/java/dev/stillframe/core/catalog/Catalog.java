@@ -1,5 +1,6 @@
 package dev.stillframe.core.catalog;
 
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Refusal;
 import java.util.Collection;
@@ -41,6 +42,15 @@ public final class Catalog {
     /** The shards of the service with this plain name, if there is one. */
     public @Nullable List<Shard> service(String name) {
         return services.get(name);
+    }
+
+    /**
+     * Whether this may be the catalog of a group that was added during the first deployment, and has yet to be given it.
+     * Its word that a service does not exist is then no ground for a lasting refusal.
+     */
+    public boolean mayAwaitEquipment(Topology topology, int group) {
+        boolean founded = group != Topology.NO_GROUP && group < topology.foundingGroups();
+        return placements().isEmpty() && !founded && topology.groups() > topology.foundingGroups();
     }
 
     public Shard shard(String name) throws Refusal {

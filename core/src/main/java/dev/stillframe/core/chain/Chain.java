@@ -1,5 +1,6 @@
 package dev.stillframe.core.chain;
 
+import dev.stillframe.core.cluster.Topology;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
@@ -248,7 +249,11 @@ public final class Chain {
                 invocation = opening.bind(catalog);
             } catch (Refusal e) {
                 // That was only a guess, and so the word of some group is needed.
-                Catalog home = groups.enter(Chains.homeGroup(chains.settings));
+                int group = Chains.homeGroup(chains.settings);
+                Catalog home = groups.enter(group);
+                if (home.mayAwaitEquipment(chains.settings.topology(), group)) {
+                    throw new Refusal(Code.UNAVAILABLE, Topology.groupName(group) + " is new, and has no applications yet");
+                }
                 if (home == catalog) {
                     throw e;
                 }

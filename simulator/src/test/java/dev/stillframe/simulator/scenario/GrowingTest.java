@@ -53,6 +53,27 @@ class GrowingTest {
     }
 
     @Test
+    void aNewGroupThatMissedTheDeploymentDeniesNoService() {
+        var young = new SimulatedCluster(new Topology(1, 3), Limits.DEFAULTS, 64 << 20, 1);
+        young.machines().forEach(Machine::start);
+        young.awaitReady();
+        young.foundGroupsFrom(young.machine(0));
+        young.deploy(JAR, 1);
+        young.begin(NextEpoch.addGroups(young.topology(), 1)).forEach(Machine::start);
+        young.machines().forEach(machine -> machine.hear(young.topology()));
+        young.awaitReady();
+        var late = new Stage(young);
+
+        assertThat(late.update(3, "counts.add", 0).code()).isEqualTo("unavailable");
+        assertThat(late.read(3, "front.total", 0, Consistency.REPLICATED, false).code()).isIn("ok", "unavailable");
+
+        young.submitEquipment(0, 1, _ -> {});
+        late.runFor(1_000);
+        assertThat(late.update(3, "counts.add", 0).code()).isEqualTo("ok");
+        assertThat(late.update(3, "nobody.add", 0).code()).isEqualTo("not_found");
+    }
+
+    @Test
     void replicasComeLateAndGo() {
         for (int wanted : List.of(5, 3)) {
             while (!NextEpoch.hasSize(cluster.topology(), wanted)) {
