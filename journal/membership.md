@@ -49,7 +49,10 @@ once, and I do not know each one's share. In the simulator, where code is never 
   announcement, and a deployment starts again if the groups change under it.
 - **Refusing unknown nodes was too strict.** A replica with an empty disk, and a file from when it was alone, refused its own group. Nodes that are two epochs ahead are now heard.
 - **A message failed with the next one's error** (seed 1020 at `df82d13`). An inbox kept its trial when an earlier message became the next again. A trial now
-  belongs to one sequence number. That seed fails without the fix and passes with it, and no scripted scenario covers it yet.
+  belongs to one sequence number. A discarded block brings an ended inbox back beside its successor, so two tried one message. `DiscardedMessagesTest` scripts that, and fails without the fix.
+- **A new group denied a service** (5 of 100,000 seeds at `b6c3262`, such as 21079575). It was founded from a follower that had yet to apply the first deployment, and said
+  `not_found` until the command equipped it. A new group with no applications now says `unavailable`. One that has missed a *later* deployment can still deny what that one added, until
+  the command has equipped it. Closing that needs a mark in the founding state which only equipping clears. I have not built it.
 - **A kill of the first node to be told ended the command.** The test that kills a node in the middle of a resizing found it.
 
 Two planted bugs, a vote for a replica that is still copying and two votes changed at once, failed 1 of 1,500 seeds and 3 of 1,411. That is thin, so each also has a scripted scenario.

@@ -1,8 +1,8 @@
 package dev.stillframe.core.catalog;
 
-import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Refusal;
+import dev.stillframe.core.cluster.Topology;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

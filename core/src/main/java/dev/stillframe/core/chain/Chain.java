@@ -1,6 +1,5 @@
 package dev.stillframe.core.chain;
 
-import dev.stillframe.core.cluster.Topology;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
@@ -12,6 +11,7 @@ import dev.stillframe.core.catalog.Catalog;
 import dev.stillframe.core.catalog.Invocation;
 import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.run.Budget;
 import dev.stillframe.core.run.Logged;
 import java.io.IOException;
@@ -252,7 +252,8 @@ public final class Chain {
                 int group = Chains.homeGroup(chains.settings);
                 Catalog home = groups.enter(group);
                 if (home.mayAwaitEquipment(chains.settings.topology(), group)) {
-                    throw new Refusal(Code.UNAVAILABLE, Topology.groupName(group) + " is new, and has no applications yet");
+                    throw new Refusal(
+                            Code.UNAVAILABLE, Topology.groupName(group) + " is new, and has no applications yet");
                 }
                 if (home == catalog) {
                     throw e;

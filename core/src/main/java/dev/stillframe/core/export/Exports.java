@@ -155,7 +155,9 @@ public final class Exports {
 
     private long check(String service, String table, @Nullable String token) throws Refusal {
         Catalog code = catalogs.current();
-        if (code == null || code.mayAwaitEquipment(node.topology(), node.group()) || (code.placements().isEmpty() && !frames.isPrompt())) {
+        if (code == null
+                || code.mayAwaitEquipment(node.topology(), node.group())
+                || (code.placements().isEmpty() && !frames.isPrompt())) {
             throw new Refusal(Code.UNAVAILABLE, "this node has not loaded the applications yet");
         }
         if (Extract.tableOf(code, service, table) == null) {

@@ -141,7 +141,8 @@ public final class Updates {
         Catalog newest = catalogs.current();
         if (newest != null && newest != refused.catalog()) {
             parse(update);
-        } else if ((newest != null && isCurrent(update, newest)) || refused.failure().code() == Code.OVERLOADED) {
+        } else if ((newest != null && isCurrent(update, newest))
+                || refused.failure().code() == Code.OVERLOADED) {
             update.done().accept(refused.failure());
         } else if (node.timers().isDue(giveUpAt(update))) {
             update.done()
@@ -155,7 +156,9 @@ public final class Updates {
     }
 
     private boolean isCurrent(Open update, Catalog code) {
-        return !code.mayAwaitEquipment(node.topology(), node.group()) && frames.isPrompt() && knowsCodeAt.test(Math.max(frames.stable(), update.after()));
+        return !code.mayAwaitEquipment(node.topology(), node.group())
+                && frames.isPrompt()
+                && knowsCodeAt.test(Math.max(frames.stable(), update.after()));
     }
 
     private long mostBytes() {

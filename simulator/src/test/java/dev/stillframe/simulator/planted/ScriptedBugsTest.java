@@ -30,6 +30,22 @@ class ScriptedBugsTest {
     private static final List<Case> CASES = List.of(
             new Case(
                     new PlantedBug(
+                            "A moved call's groups are left out of the answer",
+                            "chain/Moves.java",
+                            "chain.groups.heights().addAll(conclusion.heights());",
+                            ""),
+                    "MovedCallsTest",
+                    "manyDependentGetsMoveWithTheirCallerTheirCalleesAndTheirHeights"),
+            new Case(
+                    new PlantedBug(
+                            "A new group with no applications denies a service",
+                            "catalog/Catalog.java",
+                            "&& !founded &&",
+                            "&& founded &&"),
+                    "GrowingTest",
+                    "aNewGroupThatMissedTheDeploymentDeniesNoService"),
+            new Case(
+                    new PlantedBug(
                             "A message takes over the trial of another",
                             "propose/InboxJob.java",
                             "trial == null || triedSequence != message.sequence()",

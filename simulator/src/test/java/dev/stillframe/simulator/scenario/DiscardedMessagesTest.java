@@ -3,6 +3,7 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.cluster.NextEpoch;
 import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Messages whose block is discarded before it enters the log, while their sender repeats them. */
 class DiscardedMessagesTest {
-    private static final int PAIRS = 40;
+    private static final int PAIRS = 20;
     private static final byte[] JAR = TestJars.compile("""
             @Application(name = "shop", services = {Back.class, Front.class}) class Shop {}
 
@@ -38,18 +39,17 @@ class DiscardedMessagesTest {
         int door = 3 * (1 - back);
         for (int pair = 0; pair < PAIRS; pair++) {
             Machine leader = stage.cluster.awaitLeader(back);
-            Set<Integer> followers = stage.cluster.nodes(node -> node / 3 == back && node != leader.node());
-            Machine joiner = stage.cluster.machine(3 * back + (leader.node() + 1) % 3);
-            joiner.kill();
-            stage.cluster.network().add(LinkFault.lag(followers, Set.of(leader.node()), 100_000));
+            Set<Integer> others = stage.cluster.nodes(node -> node != leader.node());
+            stage.cluster.network().add(LinkFault.lag(others, Set.of(leader.node()), 200_000));
             stage.startUpdate(door, "front.send", 2 * pair + 1, null);
-            stage.runFor(10 * pair);
-            // A replica that joins makes consensus add an entry, which spoils the blocks that are being reproduced.
-            joiner.start();
+            stage.runFor(300 + 50L * pair);
+            // A new epoch makes consensus add an entry, which spoils the blocks that are being reproduced.
+            stage.cluster.begin(NextEpoch.setReader(stage.cluster.topology(), door + 1, pair % 2 == 0));
+            stage.cluster.machines().forEach(machine -> machine.hear(stage.cluster.topology()));
             stage.startUpdate(door, "front.send", 2 * pair, null);
-            stage.runFor(1_500);
+            stage.runFor(2_500);
             stage.cluster.network().heal();
-            stage.cluster.awaitReady();
+            stage.runFor(200);
         }
         stage.assertUnharmed();
 

@@ -65,7 +65,8 @@ class GrowingTest {
         var late = new Stage(young);
 
         assertThat(late.update(3, "counts.add", 0).code()).isEqualTo("unavailable");
-        assertThat(late.read(3, "front.total", 0, Consistency.REPLICATED, false).code()).isIn("ok", "unavailable");
+        assertThat(late.read(3, "front.total", 0, Consistency.REPLICATED, false).code())
+                .isIn("ok", "unavailable");
 
         young.submitEquipment(0, 1, _ -> {});
         late.runFor(1_000);

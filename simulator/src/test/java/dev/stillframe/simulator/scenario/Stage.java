@@ -70,8 +70,8 @@ final class Stage {
     final SimulatedCluster cluster;
 
     Stage(SimulatedCluster running) {
- cluster = running;
-}
+        cluster = running;
+    }
 
     Stage(byte[] jar, int groups) {
         this(jar, groups, Limits.DEFAULTS, 256 << 20, 1);
