@@ -179,6 +179,26 @@ Wrong guesses:
 - **That a leap and a failover are enough to lose a committed update's receipt.** The first version of that story passed
   without the fix. A block forgets at its end, so a copy that reaches the new leader's first block still finds the receipt.
 
+## Wrong outcomes in 100,000 seeds at `b6c3262`
+
+Ten of the failing seeds concerned what the log holds. They had three causes.
+
+- **A message took over the trial of another** (21003172, 21007495, 21008744, 21024839, 21080490, 21083078, 21085468,
+  21092052). An inbox kept its trial when another message became the next, and logged that trial's refusal, or read at its
+  frame from before the message was sent. One bug thus broke two rules. All eight pass with "Never give a message the trial
+  of another" alone, which seed 1020 had led to. The other holders of a trial keep it for one call, or drop it with its message.
+- **An old disk led alone** (21006554). A group went from three replicas to one, and then to five. Its first replica came
+  back on a disk from before all that. A peer that lagged told it of the epoch in which it had the only vote, 0.2 ms before
+  another told it of the newest. In between it elected itself and joined, and then it replaced committed blocks. We had
+  thought that this took an old cluster file too. Waiting a while for news would only have made it rarer. So with one or two
+  votes, an election that counts a restarted replica needs answers from all the replicas with no vote, and each answer brings its
+  sender's epoch. The price: a restart in the middle of such a change waits for those replicas to run. If the epoch has no
+  other replica to ask, a disk that last knew several voters has forgotten settling the epoch before, and counts as blank.
+  A disk that is itself from a time of one replica, beside a file as old, still cannot tell.
+- **The checker paired two calls wrongly** (21052960). They were equal, had no key and were both left in doubt. The first read
+  first and committed last. Pairing by block gave its reads to the second call, which had not been sent when that frame was
+  cut. The system had kept every promise.
+
 ## Wrong guesses
 
 - **That a new leader must either listen for a whole hold or trust the clocks at every failover.** Only a group that was

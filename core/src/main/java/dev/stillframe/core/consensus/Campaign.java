@@ -3,6 +3,7 @@ package dev.stillframe.core.consensus;
 import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.consensus.Message.Ballot;
 import dev.stillframe.core.consensus.Message.VoteRequest;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers votes, or pre-votes, which change nobody's term and so can go on for as long as it takes. */
@@ -77,7 +78,22 @@ final class Campaign implements Role {
         // An override may lose entries, so it first gives any replica with a better log the time to object.
         boolean unopposed = !preVote || (!refused && member.nowMicros() - startedMicros >= Timing.ELECTION_MICROS);
         return (preVote || member.log.isVoteDurable())
-                && (quorum.isReached() || (waiver.isActive() && quorum.isMajority() && unopposed));
+                && ((quorum.isReached() && !mayBeOutdated())
+                        || (waiver.isActive() && quorum.isMajority() && unopposed));
+    }
+
+    /**
+     * One or two voters, of which one may have an old disk, cannot tell that their group has not given out more votes since.
+     * The replicas that would have got those can, and an answer brings its sender's epoch.
+     */
+    private boolean mayBeOutdated() {
+        return IntStream.range(0, member.voting()).anyMatch(voter -> standing(voter) != Standing.JOINED)
+                && IntStream.range(member.voting(), asked()).anyMatch(other -> ballots[other] == null);
+    }
+
+    /** The replicas below this number are asked. */
+    private int asked() {
+        return preVote && member.voting() <= 2 ? member.replicas() : member.voting();
     }
 
     @Override
@@ -91,7 +107,7 @@ final class Campaign implements Role {
                     waiver.isOrderedHere(),
                     member.entries.lastIndex(),
                     member.entries.lastTerm());
-            for (int replica = 0; replica < member.voting(); replica++) {
+            for (int replica = 0; replica < asked(); replica++) {
                 if (replica != member.self) {
                     member.send(replica, request);
                 }
@@ -103,7 +119,7 @@ final class Campaign implements Role {
     @Override
     public String waitingFor() {
         return "it is trying to elect a leader, which after restarts or lost disks takes more than a bare majority"
-                + clause("no answer from", member.names(each -> each != member.self && ballots[each] == null))
+                + clause("no answer from", member.names(asked(), each -> each != member.self && ballots[each] == null))
                 + clause("refused by", member.names(this::hasRefused))
                 + clause("restarted:", member.names(each -> standing(each) == Standing.RETURNED))
                 + clause("empty or damaged disk:", member.names(each -> standing(each) == Standing.BLANK));

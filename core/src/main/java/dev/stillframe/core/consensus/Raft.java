@@ -37,11 +37,13 @@ public final class Raft {
     private final Entries entries;
     private final Election election;
     private final Runnable written = this::commitOwnWrite;
+    private int knownVoting;
 
     private Raft(RaftMember member) {
         this.member = member;
         this.entries = member.entries;
         this.election = new Election(member);
+        this.knownVoting = member.voting();
     }
 
     /** Writes the empty log of a new group. A disk that lacks one is blank. */
@@ -205,6 +207,11 @@ public final class Raft {
     /** Hears that the settings have a new topology. */
     public void regroup() {
         member.readClock();
+        if (knownVoting > 1 && member.replicas() == 1 && !joined()) {
+            // The others left only after it had led alone. Its disk has forgotten that, and they may be back by now.
+            member.becomeBlank();
+        }
+        knownVoting = member.voting();
         if (election.role() instanceof Leadership leadership) {
             leadership.regroup();
         } else if (leader() >= member.replicas()) {

@@ -189,6 +189,10 @@ final class RaftMember {
     }
 
     String names(IntPredicate chosen) {
-        return IntStream.range(0, voting()).filter(chosen).mapToObj(this::name).collect(Collectors.joining(", "));
+        return names(voting(), chosen);
+    }
+
+    String names(int below, IntPredicate chosen) {
+        return IntStream.range(0, below).filter(chosen).mapToObj(this::name).collect(Collectors.joining(", "));
     }
 }

@@ -110,6 +110,19 @@ class ScriptedBugsTest {
                     "replicasThatDoNotVoteYetMakeNoMajority"),
             new Case(
                     new PlantedBug(
+                            "The only voter trusts its disk", "consensus/Campaign.java", "&& !mayBeOutdated()", ""),
+                    "ResizingTest",
+                    "anOldDiskThatHearsOfHavingTheOnlyVoteAsksTheOthers"),
+            new Case(
+                    new PlantedBug(
+                            "A disk that forgot leading alone is trusted",
+                            "consensus/Raft.java",
+                            "knownVoting > 1 &&",
+                            "knownVoting < 0 &&"),
+                    "ResizingTest",
+                    "anOldDiskThatHearsOfHavingBeenAloneDoesNotLead"),
+            new Case(
+                    new PlantedBug(
                             "An epoch is settled as soon as the leader has it",
                             "consensus/Leadership.java",
                             "member.commitIndex >= markIndex && !waived",

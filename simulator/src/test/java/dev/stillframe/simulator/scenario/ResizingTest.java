@@ -11,7 +11,9 @@ import dev.stillframe.core.host.MemoryDisk;
 import dev.stillframe.examples.probe.Probe;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Who leads and who counts, while a group changes its size or its readers. */
@@ -113,6 +115,16 @@ class ResizingTest {
     }
 
     @Test
+    void anOldDiskThatHearsOfHavingTheOnlyVoteAsksTheOthers() {
+        assertThat(roleOfAnOldDiskThatHearsOfOneVoterAmong(3)).isEqualTo("recovering");
+    }
+
+    @Test
+    void anOldDiskThatHearsOfHavingBeenAloneDoesNotLead() {
+        assertThat(roleOfAnOldDiskThatHearsOfOneVoterAmong(1)).isEqualTo("recovering");
+    }
+
+    @Test
     void aReaderLeadsOnlyWhileNoOtherReplicaCan() {
         cluster = SimulatedCluster.start(new Topology(1, 5).withReaders(List.of(1, 2, 3)), Limits.DEFAULTS, 1);
         cluster.machine(4).kill();
@@ -122,6 +134,28 @@ class ResizingTest {
         cluster.machine(4).start();
 
         cluster.await("the replica that is no reader to lead", () -> role(4).equals("leader"));
+    }
+
+    private String roleOfAnOldDiskThatHearsOfOneVoterAmong(int replicas) {
+        Machine first = cluster.machine(0);
+        MemoryDisk old = first.drive().disk().copy();
+        Map<List<Integer>, Topology> past = new HashMap<>();
+        for (int size : List.of(1, 3)) {
+            while (!NextEpoch.hasSize(cluster.topology(), size)) {
+                Topology now = cluster.topology();
+                past.put(List.of(now.replicas(), now.voting()), now);
+                settle(NextEpoch.resize(now, size));
+            }
+        }
+        cluster.isolate(node -> node == 0);
+        first.kill();
+        first.drive().insert(old);
+        first.forgetEpochs();
+        first.start();
+
+        first.hear(past.get(List.of(replicas, 1)));
+        cluster.timeline().runFor(WHILE_MICROS);
+        return role(0);
     }
 
     private String role(int node) {
