@@ -100,6 +100,11 @@ Five stale reads, with two causes.
 - **Only a jump ahead counted as a sign of suspension.** A wall clock that was set back while the machine slept hid it
   (21015360, 21051478, 21070442). Any jump now drops the anchors, which costs one round trip.
 
+Four groups that stopped sealing for seconds after lossy links (21027036, 21094193, 21062674, 21072059) had one cause, outside frames. A leader
+waited three times its average for a block to be reproduced before it asked again, and up to twelve times after that. The average included those
+waits, so each lost message made the next wait longer. One group was still waiting six seconds after its links had healed. The first wait
+is now at most 150 ms, and later ones 200 ms, plus the time to send a large block.
+
 ## A pause with no sign
 
 A machine that wakes with every clock stopped cannot know it, and an anchor from before the pause looks young. Only a round trip for each

@@ -25,6 +25,9 @@ public final class Panel {
     private static final long LEAST_PATIENCE_MICROS = 20_000;
     private static final long ASK_AGAIN_MICROS = 50_000;
 
+    /** A slower finding counts as this slow. It may have waited for a lost message, which more patience would only prolong. */
+    private static final long SLOWEST_USUAL_MICROS = 50_000;
+
     /** How long a dispute waits for a third replica. Meanwhile the group seals nothing. */
     private static final long DISPUTE_MICROS = 400_000;
 
@@ -134,7 +137,7 @@ public final class Panel {
         if (finding.kind() == Finding.Kind.SAME) {
             hearing.reproduced = true;
             usual = hearing.rounds > 0 || (isReader(usual) && !isReader(replica)) ? replica : usual;
-            usualMicros += (node.now() - hearing.openedAt - usualMicros) / 8;
+            usualMicros += (Math.min(node.now() - hearing.openedAt, SLOWEST_USUAL_MICROS) - usualMicros) / 8;
         } else if (hearing.against.putIfAbsent(replica, finding) == null && hearing.against.size() == 1) {
             node.counters().increment(Counter.DISPUTES);
             hearing.disputedAt = node.now();
@@ -168,7 +171,7 @@ public final class Panel {
 
     /** Sends the later blocks too, or each would wait out its own patience in turn. */
     private void askAll(Hearing oldest) {
-        long waitMicros = Math.max(ASK_AGAIN_MICROS, patienceMicros(oldest.proposal)) << Math.min(oldest.rounds, 2);
+        long waitMicros = (ASK_AGAIN_MICROS + transitMicros(oldest.proposal)) << Math.min(oldest.rounds, 2);
         for (Hearing hearing : open) {
             hearing.rounds++;
             hearing.askAgainAt = node.now() + waitMicros;
@@ -193,7 +196,11 @@ public final class Panel {
     }
 
     private long patienceMicros(Proposal proposal) {
-        return Math.max(LEAST_PATIENCE_MICROS, 3 * usualMicros) + proposal.commands().length / 8;
+        return Math.max(LEAST_PATIENCE_MICROS, 3 * usualMicros) + transitMicros(proposal);
+    }
+
+    private static long transitMicros(Proposal proposal) {
+        return proposal.commands().length / 8;
     }
 
     private boolean takeSample(boolean crowded) {
