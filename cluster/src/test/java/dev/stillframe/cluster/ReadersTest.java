@@ -7,6 +7,7 @@ import dev.stillframe.core.cluster.Topology;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,8 +18,9 @@ class ReadersTest {
     private static final long GIB = 1 << 30;
 
     @ParameterizedTest
-    @CsvSource({"12, 7, 84, 11", "12, 5, 60, 8", "12, 7, 7, 2", "3, 3, 3, 2", "120, 7, 840, 24", "4, 1, 4, 0"})
-    void theUsualReadersAreFollowersOnHostsAndInGroupsOfTheirOwn(int groups, int replicas, int hosts, int expected) {
+    @CsvSource({"12, 7, 84, 24", "12, 5, 60, 20", "12, 7, 7, 3", "3, 3, 3, 2", "120, 7, 840, 24", "4, 1, 4, 0"})
+    void theUsualReadersAreFollowersOnHostsOfTheirOwnAndEvenOverTheGroups(
+            int groups, int replicas, int hosts, int expected) {
         List<String> names =
                 IntStream.range(0, hosts).mapToObj(host -> "h" + host).toList();
 
@@ -27,10 +29,9 @@ class ReadersTest {
 
         Topology topology = config.topology();
         assertThat(config.readers()).hasSize(expected).extracting(Member::host).doesNotHaveDuplicates();
-        assertThat(topology.readers())
-                .map(topology::groupOf)
-                .doesNotHaveDuplicates()
-                .doesNotContain(Topology.NO_GROUP);
+        assertThat(topology.readers().stream().collect(Collectors.groupingBy(topology::groupOf, Collectors.counting())))
+                .doesNotContainKey(Topology.NO_GROUP)
+                .allSatisfy((_, count) -> assertThat(count).isLessThanOrEqualTo(Math.ceilDiv(expected, groups)));
         assertThat(topology.groupNumbers()).allMatch(group -> topology.preferredLeader(group) == group % replicas);
     }
 
