@@ -116,6 +116,10 @@ final class Cut {
         return run.stamp();
     }
 
+    long previousStamp() {
+        return previousStamp;
+    }
+
     /** The newest stamp that a group was known to have sealed when this cut began. */
     long sealOf(int group) {
         return group < seals.length ? seals[group] : 0;

@@ -86,6 +86,9 @@ final class Trial implements Answers {
     private final long after;
     private final long deadlineAt;
 
+    /** At least what its group had sealed when the update arrived. */
+    private final long sealedOnArrival;
+
     /** Until when it waits for any claim. */
     private final long patientUntil;
 
@@ -103,6 +106,11 @@ final class Trial implements Answers {
 
     /** {@code after} is the stamp that the update depends on. */
     Trial(Leading leading, long after, long deadlineAt) {
+        this(leading, after, deadlineAt, Long.MAX_VALUE);
+    }
+
+    Trial(Leading leading, long after, long deadlineAt, long sealedOnArrival) {
+        this.sealedOnArrival = sealedOnArrival;
         this.leading = leading;
         this.node = leading.node();
         this.after = after;
@@ -217,8 +225,7 @@ final class Trial implements Answers {
             return unlessClaimed(cut, execution, time, null);
         }
         reads = execution.transaction().reads();
-        // This block is sealed after the update has arrived, so order at its stamp means that the reads are fresh.
-        Try attempt = current != null ? current : begin(cut, cut.stamp(), time);
+        Try attempt = current != null ? current : begin(cut, firstFrame(cut), time);
         if (hasChanged(reads, attempt)) {
             restart(cut);
             return run(cut, maker);
@@ -232,6 +239,18 @@ final class Trial implements Answers {
         }
         ReadFrame at = readFrame(attempt, task, execution);
         return isInOrder(at, cut) ? unlessClaimed(cut, execution, time, at) : null;
+    }
+
+    /**
+     * Order at a stamp that this group sealed after the update had arrived means that its reads are fresh. That holds for this
+     * block, and often for the one before, whose words come a round sooner.
+     */
+    private long firstFrame(Cut cut) {
+        long previous = cut.previousStamp();
+        boolean suits = previous > sealedOnArrival
+                && previous > after
+                && !leading.recentWrites().conflictWith(reads, previous);
+        return suits ? previous : cut.stamp();
     }
 
     /** If it is not and never will be, this begins another try. */

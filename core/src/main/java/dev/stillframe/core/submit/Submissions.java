@@ -1,5 +1,6 @@
 package dev.stillframe.core.submit;
 
+import java.util.BitSet;
 import dev.stillframe.core.block.Identity;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
@@ -41,6 +42,8 @@ public final class Submissions {
     /** So many are worth a batch at any time, and would keep a leader busy past its tick. */
     private static final int BATCH = 128;
 
+    private static final int METHOD_SLOTS = 4096;
+
     private static final class Submission {
         final long number;
         final int group;
@@ -77,6 +80,11 @@ public final class Submissions {
 
     private final Map<Long, Submission> open = new LinkedHashMap<>();
     private final List<Submission> unsent = new ArrayList<>();
+    private final List<Submission> urgent = new ArrayList<>();
+
+    /** Whether a method called reads when it last ran. Two that share a slot cost only time. */
+    private final BitSet callsReads = new BitSet(METHOD_SLOTS);
+
     private final int[] counts;
     private final long[] settledAt;
     private final long[] shunnedUntil;
@@ -112,6 +120,11 @@ public final class Submissions {
         var submission = new Submission(nextNumber++, group, command, after, deadlineAt, done);
         open.put(submission.number, submission);
         counts[group]++;
+        if (command instanceof Command.Call call && callsReads.get(slotOf(call))) {
+            // If it comes before the last block is sealed, its reads can take that block's frame.
+            urgent.add(submission);
+            return;
+        }
         long waitMicros = command instanceof Command.Call ? microsToGather(deadlineAt) : 0;
         sendAt = unsent.isEmpty() ? node.now() + waitMicros : Math.min(sendAt, node.now() + waitMicros);
         unsent.add(submission);
@@ -140,6 +153,9 @@ public final class Submissions {
         Submission submission = open.get(settled.attempt().number());
         if (submission != null && (settled.stamp() > 0 || settled.term() == submission.term)) {
             settledAt[submission.group] = node.now();
+            if (settled.place() != null && submission.command instanceof Command.Call call) {
+                callsReads.set(slotOf(call), settled.place().reads() != null);
+            }
             if (node.topology().hasGroup(settled.movedTo())) {
                 sendOn(settled.attempt().number(), submission, settled.movedTo());
             } else {
@@ -190,10 +206,11 @@ public final class Submissions {
     }
 
     public void turn() {
+        if (!urgent.isEmpty()) {
+            flush(urgent);
+        }
         if (!unsent.isEmpty() && (unsent.size() >= BATCH || node.timers().isDue(sendAt))) {
-            List<Submission> due = List.copyOf(unsent);
-            unsent.clear();
-            due.forEach(this::review);
+            flush(unsent);
         }
         if (!open.isEmpty()
                 && (adrift
@@ -208,6 +225,17 @@ public final class Submissions {
             reviewAt = Math.max(reviewAt, node.now() + REVIEW_MICROS_EACH * open.size());
             node.timers().wakeAt(reviewAt);
         }
+    }
+
+    private void flush(List<Submission> waiting) {
+        List<Submission> due = List.copyOf(waiting);
+        waiting.clear();
+        due.forEach(this::review);
+    }
+
+    private static int slotOf(Command.Call call) {
+        int hash = 31 * call.request().service().hashCode() + call.request().method().hashCode();
+        return Math.floorMod(hash, METHOD_SLOTS);
     }
 
     private long microsToGather(long deadlineAt) {
