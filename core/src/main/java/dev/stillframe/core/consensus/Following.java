@@ -71,9 +71,10 @@ final class Following implements Role {
     void renewLoyalty(long patienceMicros) {
         long now = member.nowMicros();
         if (now >= suspectUntilMicros) {
-            loyalUntilMicros = now + Timing.LOYALTY_MICROS + patienceMicros;
+            long extraMicros = patienceMicros - (member.busy ? Timing.HASTE_MICROS : 0);
+            loyalUntilMicros = now + Timing.LOYALTY_MICROS + extraMicros;
             expiresMicros = 0;
-            postpone(Timing.ELECTION_MICROS + patienceMicros);
+            postpone(Timing.ELECTION_MICROS + extraMicros);
         }
     }
 

@@ -185,6 +185,11 @@ public final class Raft {
         }
     }
 
+    /** Says whether entries should follow one another closely. If so, a silent leader is replaced sooner. */
+    public void expectEntries(boolean busy) {
+        member.busy = busy;
+    }
+
     /** For a while, declines to be handed the lead, unless no other replica can take it. */
     public void decline() {
         member.becomeReluctant();

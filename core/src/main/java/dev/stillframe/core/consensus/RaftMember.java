@@ -26,6 +26,10 @@ final class RaftMember {
     private Encoder out = new Encoder();
 
     long commitIndex;
+
+    /** Whether entries are expected to follow one another closely. */
+    boolean busy;
+
     private boolean abstaining;
     private long nonce;
     private boolean joined;

@@ -22,6 +22,9 @@ final class Timing {
     /** The silence after which the first follower in line campaigns. */
     static final long ELECTION_MICROS = 300_000;
 
+    /** Taken off both of those while entries come many times in each idle heartbeat, so that silence tells sooner. */
+    static final long HASTE_MICROS = 90_000;
+
     /** Between one follower in line and the next, so that they seldom split the vote. */
     static final long STAGGER_MICROS = 15_000;
 

@@ -180,6 +180,7 @@ final class Replication implements Raft.Events {
         if (proposer != null && certifier != null) {
             raft.insistOn(horizon.isCrowded() ? proposer.reproducers() | certifier.eager() : Raft.EVERY_FOLLOWER);
         }
+        raft.expectEntries(horizon.isCrowded());
         node.timers().wakeIn(raft.turn());
         if (ledger.tip().height() < raft.lastIndex() && raft.isLeader()) {
             applier.catchUp();
