@@ -163,7 +163,7 @@ public final class Fetches {
     private Upstream upstream(int group) {
         Upstream upstream = upstreams.getPlain(group);
         if (upstream == null) {
-            upstream = new Upstream(node, group, new SteadyReplica(node, everywhere));
+            upstream = new Upstream(node, group, new SteadyReplica(node, group, everywhere));
             upstreams.set(group, upstream);
         }
         return upstream;

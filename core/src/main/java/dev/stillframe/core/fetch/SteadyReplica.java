@@ -1,11 +1,12 @@
 package dev.stillframe.core.fetch;
 
+import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.node.Node;
 
 /**
- * The replica of one group that this node asks. Keeping to one makes batches large, and the one with this node's own
- * number asks this node in turn, so that one batch carries both ways. A read waits for its slowest group, so a replica
- * that fails, or is much slower than other groups' are, is left until a probe finds it well again.
+ * The replica of one group that this node asks. Keeping to one makes batches large. A node that is no reader asks the one
+ * with its own number, which asks it in turn, so that one batch carries both ways. A read waits for its slowest group, so a
+ * replica that fails, or is much slower than other groups' are, is left until a probe finds it well again.
  */
 final class SteadyReplica {
     private static final long LEAST_PATIENCE_MICROS = 25_000;
@@ -34,7 +35,7 @@ final class SteadyReplica {
     }
 
     private final Node node;
-    private final int number;
+    private final int group;
 
     private final RoundTrip usual = new RoundTrip(32);
     private final RoundTrip everywhere;
@@ -45,9 +46,9 @@ final class SteadyReplica {
     private long homeSince;
 
     /** {@code everywhere} averages this node's round trips to all groups. */
-    SteadyReplica(Node node, RoundTrip everywhere) {
+    SteadyReplica(Node node, int group, RoundTrip everywhere) {
         this.node = node;
-        this.number = node.settings().hasGroup() ? node.settings().replica() : node.self();
+        this.group = group;
         this.current = home();
 
         this.everywhere = everywhere;
@@ -59,8 +60,14 @@ final class SteadyReplica {
         return current;
     }
 
+    /** Whoever is asked needs each block at once, so readers keep to the followers that a quorum needs anyway. */
     int home() {
-        return number % node.topology().voting();
+        Topology topology = node.topology();
+        int reader = topology.readers().indexOf(node.self());
+        if (reader < 0) {
+            return (node.settings().hasGroup() ? node.settings().replica() : node.self()) % topology.voting();
+        }
+        return (topology.preferredLeader(group) + 1 + reader % Math.max(1, topology.voting() / 2)) % topology.voting();
     }
 
     /**

@@ -19,7 +19,7 @@ class SteadyReplicaTest {
     private final Node node =
             Node.of(new Settings(new Topology(3, 5), HOME, Limits.DEFAULTS, new byte[1], new byte[1], 1 << 20), host);
     private final SteadyReplica.RoundTrip everywhere = new SteadyReplica.RoundTrip(256);
-    private final SteadyReplica steady = new SteadyReplica(node, everywhere);
+    private final SteadyReplica steady = new SteadyReplica(node, 0, everywhere);
 
     @Test
     void itKeepsToAReplicaThatIsAboutAsQuickAsTheOthers() {
