@@ -74,9 +74,7 @@ block in every group as before, and now also for their words.
 - Reads that touch two groups which cannot hear each other are refused, and so is a backup. The release answered them, by the clocks.
 
 Where a round of blocks takes longer than the time between blocks, an update that calls reads misses the next block as well, since
-its words come four steps after the seals. Two remedies are untried. Forward such updates at once, and give them the first block that was still
-uncertified when they arrived. Or have each leader announce its cut before it appends, only as an anchor, so that the commit round confirms it
-and the reads can take the frame before.
+its words come four steps after the seals. [Crowded updates](crowded-updates.md) says what was done about that.
 
 ## Wrong guesses
 

@@ -47,7 +47,8 @@ final class CallJob implements Job {
         this.request = call.request();
         this.parsed = call.parsed();
         this.mayHaveRun = leading.replies().mayHaveRun(ticket);
-        long sealed = Math.max(leading.ledger().certified().stamp(), leading.seals().of(node.group()));
+        long sealed =
+                Math.max(leading.ledger().certified().stamp(), leading.seals().of(node.group()));
         this.trial = new Trial(leading, ticket.forward().after(), ticket.deadlineAt(), sealed);
     }
 

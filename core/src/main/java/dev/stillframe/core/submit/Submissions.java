@@ -1,6 +1,5 @@
 package dev.stillframe.core.submit;
 
-import java.util.BitSet;
 import dev.stillframe.core.block.Identity;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Failure;
@@ -13,6 +12,7 @@ import dev.stillframe.core.frame.Tokens;
 import dev.stillframe.core.link.Route;
 import dev.stillframe.core.node.Node;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -234,7 +234,8 @@ public final class Submissions {
     }
 
     private static int slotOf(Command.Call call) {
-        int hash = 31 * call.request().service().hashCode() + call.request().method().hashCode();
+        int hash = 31 * call.request().service().hashCode()
+                + call.request().method().hashCode();
         return Math.floorMod(hash, METHOD_SLOTS);
     }
 

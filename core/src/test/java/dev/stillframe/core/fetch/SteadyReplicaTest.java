@@ -8,6 +8,7 @@ import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.host.StillHost;
 import dev.stillframe.core.node.Node;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +28,19 @@ class SteadyReplicaTest {
 
         assertThat(steady.current()).isEqualTo(HOME);
         assertThat(steady.takeProbe()).isFalse();
+    }
+
+    @Test
+    void readersShareTheFollowersThatAQuorumNeeds() {
+        Topology topology = new Topology(3, 7).withReadersApart(6);
+
+        List<Integer> homes = topology.readers().stream()
+                .map(reader -> new Settings(topology, reader, Limits.DEFAULTS, new byte[1], new byte[1], 1 << 20))
+                .map(settings -> new SteadyReplica(Node.of(settings, host), 1, everywhere).home())
+                .map(home -> Math.floorMod(home - topology.preferredLeader(1), 7))
+                .toList();
+
+        assertThat(homes).containsExactly(1, 2, 3, 1, 2, 3);
     }
 
     @Test

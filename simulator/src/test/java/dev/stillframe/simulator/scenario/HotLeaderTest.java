@@ -86,6 +86,16 @@ class HotLeaderTest {
     }
 
     @Test
+    void aCrowdsFrozenLeaderIsReplacedBeforeAnIdleOneWouldBeMissed() {
+        flood(3, 2_000);
+        leader.pause();
+        flood(3, 260);
+
+        assertThat(updates.get(2_000 + 50).hasCome()).isTrue();
+        assertThat(outcomes()).containsOnly("null");
+    }
+
+    @Test
     void saturatedItRefusesWhatItCannotReachAndARefusedUpdateHasNoEffect() {
         leader.processor().slowTo(8_000, 0);
         flood(3, 600);
