@@ -47,10 +47,14 @@ followers now wait 90 ms less. The slowest update in a calm run on those machine
 
 Only a quorum should get each block at once. But the profiles showed every follower that was sampled serving fetches, and applying each block for
 them on its replica's thread. Each reader fetched from the replica with its own number, so six readers kept six replicas eager. Readers now
-share the three followers that a quorum needs. At 500 updates a second for each group, that took a group from 2,129 batches a second to 1,990,
-and three of its followers from 50 syncs a second to 10.
+share four followers: the three that a quorum needs, and a spare, so that a commit need not wait for the slowest of three. At 500 updates a
+second for each group, three took a group from 2,129 batches a second to 1,990, and four to 2,055. That is far from the 30% of the cores that were wanted.
 
-One follower for all readers would spare two more from applying each block. But readers with small stores fetch five rows a
+On real processes the machine was too busy to tell. Of two clusters side by side, whichever started first had far longer tails, and the
+second took 2.4 cores with either build. There a checkout's p50 and p99 were 67 and 96 ms before, and 60 and 102 with three followers, and a
+login's 28 and 52, and 32 and 67. That hint of a longer tail is why the spare was added.
+
+One follower for all readers would spare three more from applying each block. But readers with small stores fetch five rows a
 page, and one thread would then serve all of a group's.
 
 ## A lone update

@@ -60,14 +60,14 @@ final class SteadyReplica {
         return current;
     }
 
-    /** Whoever is asked needs each block at once, so readers keep to the followers that a quorum needs anyway. */
+    /** Whoever is asked needs each block at once, so readers keep to the followers that a quorum needs, and a spare. */
     int home() {
         Topology topology = node.topology();
         int reader = topology.readers().indexOf(node.self());
         if (reader < 0) {
             return (node.settings().hasGroup() ? node.settings().replica() : node.self()) % topology.voting();
         }
-        return (topology.preferredLeader(group) + 1 + reader % Math.max(1, topology.voting() / 2)) % topology.voting();
+        return (topology.preferredLeader(group) + 1 + reader % topology.majority()) % topology.voting();
     }
 
     /**

@@ -31,7 +31,7 @@ class SteadyReplicaTest {
     }
 
     @Test
-    void readersShareTheFollowersThatAQuorumNeeds() {
+    void readersShareTheFollowersThatAQuorumNeedsAndOneMore() {
         Topology topology = new Topology(3, 7).withReadersApart(6);
 
         List<Integer> homes = topology.readers().stream()
@@ -40,7 +40,7 @@ class SteadyReplicaTest {
                 .map(home -> Math.floorMod(home - topology.preferredLeader(1), 7))
                 .toList();
 
-        assertThat(homes).containsExactly(1, 2, 3, 1, 2, 3);
+        assertThat(homes).containsExactly(1, 2, 3, 4, 1, 2);
     }
 
     @Test
