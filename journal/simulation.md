@@ -197,7 +197,8 @@ Ten of the failing seeds concerned what the log holds. They had three causes.
   A disk that is itself from a time of one replica, beside a file as old, still cannot tell.
 - **The checker paired two calls wrongly** (21052960). They were equal, had no key and were both left in doubt. The first read
   first and committed last. Pairing by block gave its reads to the second call, which had not been sent when that frame was
-  cut. The system had kept every promise.
+  cut. The system had kept every promise. Equal calls are now paired by the frame that they read, and a test shows that a
+  call which really reads too early is still caught.
 
 ## Wrong guesses
 

@@ -25,6 +25,11 @@ final class UpdateRules {
             String cell, Argument argument, @Nullable String key) {}
 
     private record Logged(Block block, Entry entry) {
+        long frame() {
+            Frame reads = entry.reads();
+            return reads == null ? block.stamp() : reads.stamp();
+        }
+
         boolean explains(Operation attempt) {
             return attempt.reply() instanceof Reply.Answered answer
                     && answer.frame().equals(new Frame(block.stamp(), Map.of(block.group(), block.height())))
@@ -55,31 +60,39 @@ final class UpdateRules {
     List<Execution> match(Logs logs) {
         List<Execution> executions = new ArrayList<>();
         Set<List<String>> usedKeys = new HashSet<>();
-        for (Block block : logs.inOrder()) {
-            for (Entry entry : block.entries()) {
-                if (entry.sender() != null) {
-                    continue;
-                }
-                if (entry.idempotencyKey() != null && !usedKeys.add(List.of(entry.cell(), entry.idempotencyKey()))) {
-                    verdict.broke(Rule.KEY_RUNS_ONCE, "%s runs again in %s".formatted(entry, block));
-                    continue;
-                }
-                List<Operation> causes = takeCauses(new Logged(block, entry));
-                if (causes.isEmpty()) {
-                    verdict.broke(Rule.LOGGED_WAS_SENT, "%s in %s".formatted(entry, block));
-                    continue;
-                }
-                if (causes.stream().allMatch(cause -> tokens.frameOf(cause.call()) >= block.stamp())) {
-                    verdict.broke(Rule.CAUSE_BEFORE_EFFECT, "%s is in %s".formatted(causes.getFirst(), block));
-                }
-                executions.add(new Execution(block, entry, spanOf(causes)));
+        for (Logged logged : inOrderOfEffect(logs)) {
+            Block block = logged.block();
+            Entry entry = logged.entry();
+            if (entry.idempotencyKey() != null && !usedKeys.add(List.of(entry.cell(), entry.idempotencyKey()))) {
+                verdict.broke(Rule.KEY_RUNS_ONCE, "%s runs again in %s".formatted(entry, block));
+                continue;
             }
+            List<Operation> causes = takeCauses(logged);
+            if (causes.isEmpty()) {
+                verdict.broke(Rule.LOGGED_WAS_SENT, "%s in %s".formatted(entry, block));
+                continue;
+            }
+            if (causes.stream().allMatch(cause -> tokens.frameOf(cause.call()) >= block.stamp())) {
+                verdict.broke(Rule.CAUSE_BEFORE_EFFECT, "%s is in %s".formatted(causes.getFirst(), block));
+            }
+            executions.add(new Execution(block, entry, spanOf(causes)));
         }
+        executions.sort(Comparator.comparingLong(execution -> execution.block().stamp()));
         unpaired.values().stream()
                 .flatMap(List::stream)
                 .filter(UpdateRules::isAnswered)
                 .forEach(attempt -> verdict.broke(Rule.ACKNOWLEDGED_IS_LOGGED, attempt.toString()));
         return executions;
+    }
+
+    /** Clients' updates by the frame that they saw, since one that was sent first and read first may commit last. */
+    private static List<Logged> inOrderOfEffect(Logs logs) {
+        return logs.inOrder().stream()
+                .flatMap(block -> block.entries().stream()
+                        .filter(entry -> entry.sender() == null)
+                        .map(entry -> new Logged(block, entry)))
+                .sorted(Comparator.comparingLong(Logged::frame))
+                .toList();
     }
 
     /** With a key, any attempt may have been the one that ran. Without, one attempt accounts for one entry. */

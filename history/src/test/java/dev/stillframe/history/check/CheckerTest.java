@@ -216,6 +216,22 @@ class CheckerTest {
     }
 
     @Test
+    void ofTwoEqualUpdatesInDoubtOnlyOneSentEarlyMayReadEarly() {
+        Recording recording = new Recording("a", step("cell-0"), false);
+        String early = entry("cell-1", recording, ",'read_frame':'40','read_heights':{'g0':1},'result':" + UNSEEN);
+        story.block("g0", 70);
+        story.block(
+                "g1", 60, entry("cell-1", recording, ",'read_frame':'55','read_heights':{'g0':2},'result':" + SEEN));
+        story.block("g1", 80, early);
+        story.call("cell-1", recording, 50, 300).fail("outcome_unknown");
+        story.call("cell-1", recording, 200, 300).fail("outcome_unknown");
+        holds();
+        story.block("g1", 90, early);
+        story.call("cell-1", recording, 210, 300).fail("outcome_unknown");
+        breaks(Rule.REAL_TIME_ORDER);
+    }
+
+    @Test
     void aSuspensionExcusesOnlyStalenessAndOnlyJustAfterIt() {
         var read = story.call("cell-0", READ, 5_000, 5_010);
         read.answer(40, "'g0':1", UNSEEN);
