@@ -1,6 +1,7 @@
 package dev.stillframe.core.replica;
 
 import dev.stillframe.core.block.BlockRun;
+import dev.stillframe.core.cluster.Limit;
 import dev.stillframe.core.ledger.AppliedBlock;
 import dev.stillframe.core.ledger.Ledger;
 import dev.stillframe.core.node.Node;
@@ -18,7 +19,7 @@ final class LateApplier {
     private static final long DUE_HEIGHTS = 256;
     private static final long DUE_MICROS = 1_000_000;
 
-    /** With this much to apply, a replica takes no more blocks from its log. */
+    /** With this much to apply, a replica takes no more blocks from its log. It is less on a small heap. */
     private static final long MOST_BYTES = 2 << 20;
 
     private static final long MOST_HEIGHTS = 4 * DUE_HEIGHTS;
@@ -26,6 +27,7 @@ final class LateApplier {
     private final Node node;
     private final Ledger ledger;
     private final ServiceJobs jobs;
+    private final long mostBytes;
     private boolean running;
     private long currentAt;
 
@@ -33,10 +35,12 @@ final class LateApplier {
         this.node = node;
         this.ledger = ledger;
         this.jobs = jobs;
+        this.mostBytes =
+                Math.clamp(node.settings().heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT) / 4, DUE_BYTES, MOST_BYTES);
     }
 
     boolean isFull() {
-        return ledger.unappliedBytes() >= MOST_BYTES || ledger.unappliedHeights() >= MOST_HEIGHTS;
+        return ledger.unappliedBytes() >= mostBytes || ledger.unappliedHeights() >= MOST_HEIGHTS;
     }
 
     void turn() {
