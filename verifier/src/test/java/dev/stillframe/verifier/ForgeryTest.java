@@ -13,11 +13,10 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import dev.stillframe.core.call.Consistency;
 import dev.stillframe.core.call.Request;
 import dev.stillframe.core.catalog.Release;
 import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.frame.Tokens;
+import dev.stillframe.simulator.Machine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -154,11 +153,11 @@ class ForgeryTest {
 
     @Test
     void aFrameBetweenTwoBlocksNeedsBothHeadersAndIsSignedByItsNode() throws InvalidProof {
-        ObjectNode between = pageWithTwoHeaders();
+        ObjectNode between = countWithTwoHeaders();
         VERIFIER.verify(bytes(between));
 
         answer.setAll(between.deepCopy());
-        answer.withArray("/proof/groups/2/headers").remove(0);
+        answer.withArray("/proof/groups/0/headers").remove(0);
         assertLieFails("the headers of g2 do not show that height");
 
         // The heights are the same a microsecond later, so only the node's signature can tell.
@@ -316,25 +315,25 @@ class ForgeryTest {
         return TextNode.valueOf(Base64.getEncoder().encodeToString(bytes));
     }
 
-    /** Blocks are stamped on a grid, so a token that is off it names a frame between two of them. */
-    private static ObjectNode pageWithTwoHeaders() {
-        String token = new Tokens(SHOP.cluster.machine(0).settings().tokenSecret())
-                .issue(SHOP.cluster.machine(0).replica().clockMicros() / 5_000 * 5_000 + 1);
-        return Shop.tree(SHOP.cluster.call(
-                0,
-                new Request(
-                        false,
-                        "front",
-                        "page",
-                        "[]".getBytes(UTF_8),
-                        token,
-                        0,
-                        Consistency.FRAME,
-                        null,
-                        true,
-                        false,
-                        "ada",
-                        false)));
+    /** A read of g2 alone. Groups seal the same stamps, unless one is late. */
+    private static ObjectNode countWithTwoHeaders() {
+        return IntStream.range(0, 40)
+                .mapToObj(ForgeryTest::countAfterALateSeal)
+                .filter(count -> count.get("heights").has("g2")
+                        && count.at("/proof/groups/0/headers").size() == 2)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static ObjectNode countAfterALateSeal(int round) {
+        Machine late = SHOP.cluster.awaitLeader(2);
+        late.pause();
+        String item = "{\"name\": \"late-" + round + "\", \"count\": 1}";
+        SHOP.cluster.submit(0, Request.update("stock", "put", item.getBytes(UTF_8), null), _ -> {});
+        SHOP.cluster.timeline().runFor(30_000);
+        late.resume();
+        SHOP.cluster.timeline().runFor(1_000L * (round % 10));
+        return SHOP.prove(0, "stock", "count", "\"absent-" + round + "\"");
     }
 
     private static byte[] flipped(byte[] bytes, int at) {

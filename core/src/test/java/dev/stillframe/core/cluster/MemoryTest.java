@@ -30,9 +30,9 @@ class MemoryTest {
         }
     }
 
-    /** Idempotency keys are part of the state, and what an update writes is about to be. */
+    /** Idempotency keys and failed messages are part of the state, and what an update writes is about to be. */
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "(?!STATE|IDEMPOTENCY|WRITE).*_HEAP_PERCENT")
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "(?!STATE|IDEMPOTENCY|FAILED|WRITE).*_HEAP_PERCENT")
     void noShareIsLeftOutOfTheSum(Limit share) {
         Settings usual = lastOf(3, 1024 * MIB);
         Settings without = new Settings(

@@ -75,7 +75,13 @@ class LinkMessageFuzzTest {
             Limits limits = Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 2_000);
 
             Stage stage = new Stage(
-                    JAR, new Topology(seed % 8 < 6 ? 2 : 4, 3).withReaders(List.of(4, 5)), limits, 16 << 20, seed);
+                    JAR,
+                    new Topology(seed % 8 < 6 ? 2 : 4, 3)
+                            .withReaders(List.of(4, 5))
+                            .withReadersApart(1),
+                    limits,
+                    16 << 20,
+                    seed);
             Map<Tag, ArrayDeque<Sent>> recent = recordWhileBusy(stage, random);
             for (Tag tag : recent.keySet()) {
                 List<Sent> samples = List.copyOf(recent.get(tag));
@@ -156,6 +162,9 @@ class LinkMessageFuzzTest {
                 blank.kill();
                 blank.drive().insert(new MemoryDisk());
                 blank.start();
+                // A reader with no vote borrows its code when it starts.
+                cluster.machines().getLast().kill();
+                cluster.machines().getLast().start();
             }
             int node = random.nextInt(cluster.topology().nodes());
             stage.startUpdate(node, "front.send", step, step % 2 == 0 ? null : "key " + step);
