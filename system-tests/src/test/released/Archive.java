@@ -105,6 +105,11 @@ public final class Archive {
         }
 
         @Exposed
+        public static void pingLater(Update cx, int seconds) {
+            cx.sendAt(cx.now().plusSeconds(seconds), Bell::ring, null);
+        }
+
+        @Exposed
         public static Everything everything(Read cx, Void none) {
             return new Everything(cx.askAll(Shelf::contents, null).get(), cx.scan(NOTES, null, null, 100));
         }
