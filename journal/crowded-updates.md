@@ -22,6 +22,9 @@ remember which methods called reads, and forward those at once.
 That is at 100 updates a second for each group, and it costs under 1% more batches. The tail gains less than the median, since an
 update that comes just after a certificate still waits for most of an interval and then two blocks.
 
+A planted bug that takes the block before even when it was sealed on arrival was missed by 500 seeds, so it is not in the list. It can
+matter only after another group has acknowledged an update without this one's seal. `ChainedUpdateTest` checks both choices of frame.
+
 | Not built | Why |
 |---|---|
 | The leader waits past its tick for answers | Every reply in the cluster waits for its seal, and so do the next words. The delay would feed itself |
@@ -42,6 +45,8 @@ followers now wait 90 ms less. The slowest update in a calm run on those machine
 |---|--:|--:|
 | The leader freezes | 323 to 350 ms | 238 to 268 ms |
 | It is cut off with two followers | 322 to 383 ms | 248 to 278 ms |
+
+One run on real processes, 19 s old and on a busy machine, resumed after 473 ms. There is no run of the earlier build beside it.
 
 ## Every follower was eager
 

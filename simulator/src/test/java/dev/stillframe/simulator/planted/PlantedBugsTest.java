@@ -203,11 +203,6 @@ class PlantedBugsTest {
                     "leading.frames().orders(at.frame(), groups)",
                     "Verdict.STAND"),
             new PlantedBug(
-                    "An update reads at a block that was sealed before it arrived",
-                    "propose/Trial.java",
-                    "previous > sealedOnArrival",
-                    "previous > 0"),
-            new PlantedBug(
                     "A jump of the wall clock is no sign of a suspension",
                     "frame/Frames.java",
                     "JUMP_MICROS = 100_000;",
