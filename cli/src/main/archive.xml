@@ -18,9 +18,11 @@
       <outputDirectory/>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>workloads/**</include>
+        <include>examples/*/*.md</include>
         <include>examples/*/src/**</include>
         <include>clients/typescript/*.json</include>
         <include>clients/typescript/src/**</include>
