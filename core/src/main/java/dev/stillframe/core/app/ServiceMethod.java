@@ -172,14 +172,6 @@ public final class ServiceMethod {
                 : OptionalLong.of(key.codec().shardHash(value));
     }
 
-    /** The shard key as the argument holds it, if it has one. Unlike an accessor, this runs no service code. */
-    public @Nullable Object shardKeyField(@Nullable Object given) {
-        if (key == null || given == null) {
-            return null;
-        }
-        return key.component().isEmpty() ? given : argument.field(given, key.component());
-    }
-
     @Nullable
     Key key() {
         return key;

@@ -10,7 +10,6 @@ public final class Horizon {
     private static final long NEVER = Long.MIN_VALUE / 2;
     private static final long IN_TOUCH_MICROS = 300_000;
     private static final long IDLE_STEP_MICROS = 130_000;
-    private static final long ELECTION_MICROS = 500_000;
     private static final long EAGER_MICROS = 2_000_000;
 
     final Leaders leaders;
@@ -19,8 +18,6 @@ public final class Horizon {
     private final Node node;
     private long contactAt = NEVER;
     private long stepMicros;
-    private long term;
-    private long termBeganAt = NEVER;
     private long eagerUntil = NEVER;
 
     // While it leads.
@@ -61,18 +58,6 @@ public final class Horizon {
             stepMicros = Math.min(atMicros - contactAt, IDLE_STEP_MICROS);
             contactAt = atMicros;
         }
-    }
-
-    public void hearTerm(long current) {
-        if (current > term) {
-            term = current;
-            termBeganAt = node.now();
-        }
-    }
-
-    /** Whether a leader is likely to be heard soon. A term begins only where a majority has agreed to an election. */
-    public boolean expectsLeader() {
-        return node.now() - termBeganAt < ELECTION_MICROS;
     }
 
     /** False once another node is likely to serve a client better. Contact is rarer in an idle group, which has longer. */

@@ -131,7 +131,6 @@ final class Replication implements Raft.Events {
 
     /** The first half of a turn: takes in what consensus has decided. */
     void absorb(Inquiries inquiries) {
-        horizon.hearTerm(raft.term());
         applier.history().trim(ledger.certified().height());
         applier.catchUp();
         if (!applier.isRebuilding()) {

@@ -42,11 +42,6 @@ final class Leaf extends Subtree {
         return blob == null ? Page.value(page, index) : blob.value().clone();
     }
 
-    int valueLength(int index) {
-        Blob blob = blob(index);
-        return blob == null ? Page.valueLength(page, index) : blob.value().length;
-    }
-
     /** Writes the value's length plus {@code bias}, then the value. */
     void writeValue(int index, int bias, Encoder out) {
         Blob blob = blob(index);

@@ -44,17 +44,6 @@ public final class RowBatch {
         }
     }
 
-    /** Gives each search's value, or null, with its number. It passes over values that are longer than a limit. */
-    public void forEachUpTo(int mostBytes, ObjIntConsumer<byte @Nullable []> found) {
-        for (int number = 0; number < size(); number++) {
-            Leaf leaf = leafOf(number);
-            int index = Page.search(leaf.page, keys.get(number));
-            if (index < 0 || leaf.valueLength(index) <= mostBytes) {
-                found.accept(index < 0 ? null : leaf.value(index), number);
-            }
-        }
-    }
-
     private Leaf leafOf(int number) {
         int first = number - number % STRIDE;
         if (first != descended) {
