@@ -3,8 +3,6 @@ package dev.stillframe.core.state;
 import dev.stillframe.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds many rows at once, in any snapshots. A lone search spends most of its time waiting for memory. These descend in
