@@ -71,12 +71,13 @@ class StuckReadsTest {
                     """), 1);
             cluster.succeed(0, "update/front/ask", "1");
 
-            cluster.call(0, "update/front/ask", "60000", SOON);
+            var first = cluster.call(0, "update/front/ask", "30000", SOON);
+            assertThat(first.message()).doesNotContain("steps");
             eventually(
                     "its thread is given up",
                     () -> log(cluster).contains("gave up on the thread that runs back.lower"));
             for (int i = 0; i < 3; i++) {
-                assertThat(cluster.call(0, "update/front/ask", "60000", SOON).message())
+                assertThat(cluster.call(0, "update/front/ask", "30000", SOON).message())
                         .contains("back.lower keeps a thread");
             }
 
