@@ -5,6 +5,7 @@ import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.Evolution;
 import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.Sandbox;
+import dev.stillframe.core.sandbox.ShardNumbers;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -62,6 +63,12 @@ public final class Program {
                 .filter(service -> service.name().equals(name))
                 .findAny()
                 .orElse(null);
+    }
+
+    /** The calls in its jar that may depend on how a service's shards are numbered. */
+    public List<String> usesOfShardNumbers(byte[] jar, ServiceType service) {
+        Class<?> type = List.copyOf(servicesByClass.keySet()).get(services.indexOf(service));
+        return ShardNumbers.uses(jar, type);
     }
 
     /** The most memory that it may hold: its classes, and all that its static initializers made. */

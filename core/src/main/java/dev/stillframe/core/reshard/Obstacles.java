@@ -1,10 +1,13 @@
 package dev.stillframe.core.reshard;
 
 import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.call.Code;
 import dev.stillframe.core.call.Refusal;
 import dev.stillframe.core.catalog.Catalog;
+import dev.stillframe.core.catalog.Jars;
 import dev.stillframe.core.catalog.Leftovers;
+import dev.stillframe.core.catalog.Placement;
 import dev.stillframe.core.catalog.Shard;
 import dev.stillframe.core.message.Channel;
 import dev.stillframe.core.message.FailedMessages;
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Why a group cannot take part in a resharding. */
 final class Obstacles {
+    private static final int USES_SHOWN = 10;
+
     private Obstacles() {}
 
     static List<Shard> shardsOf(Catalog catalog, String service) throws Refusal {
@@ -33,6 +38,21 @@ final class Obstacles {
                             + " was deployed without shards, so its methods and rows have no shard keys that were ever used. Add a sharded service, and send it the rows");
         }
         return shards;
+    }
+
+    /** Rows change shards, so code that knows a shard by its number would silently look in the wrong one. */
+    static void requireNoShardNumbers(Rows state, Catalog catalog, ServiceType service) throws Refusal {
+        Placement placement =
+                Objects.requireNonNull(catalog.placementOf(service.program().name()));
+        byte[] jar = Objects.requireNonNull(Jars.find(state, placement.release()));
+        List<String> uses = service.program().usesOfShardNumbers(jar, service);
+        if (!uses.isEmpty()) {
+            throw new Refusal(
+                    Code.BAD_REQUEST,
+                    service.name() + " keeps its shards, since this code may depend on their numbers:\n"
+                            + uses.stream().limit(USES_SHOWN).collect(Collectors.joining("\n"))
+                            + "\nDeploy a version that finds shards by @ShardKey or askAll, or only move the shards");
+        }
     }
 
     /** Whether it has a handler or a callback, or this group has exchanged messages with it. */

@@ -105,6 +105,7 @@ public final class Resharder {
                     keys,
                     node.topology().groupNumbers());
             requireSound(plan, catalog.homes());
+            Obstacles.requireNoShardNumbers(state, catalog, shards.getFirst().service());
             participant.first(state, catalog, plan).store(state);
         }
         return own != null && own.isDecided()

@@ -53,7 +53,7 @@ class ReshardTest {
                     int first = cx.scan(NOTES, null, null, 1).getFirst().key().product();
                     for (int number = 1; number <= 300; number++) { cx.put(NOTES, new Note(first, number), ""); }
                 }
-                @Exposed public static void stray(Update cx) { cx.put(CENTS, 5000 + cx.shard(), 0); cx.put(CENTS, 5001 - cx.shard(), 0); }
+                @Exposed public static void stray(Update cx) { cx.put(CENTS, 5001, 0); cx.put(CENTS, 5000, 0); }
                 @Exposed public static void odd(Update cx) { cx.put(ODD, "total", 1); }
                 public static int cents(Read cx, @ShardKey int product) { return cx.get(CENTS, product).orElseThrow(); }
                 public static List<Integer> totals(Read cx, Void none) {
@@ -287,6 +287,18 @@ class ReshardTest {
         assertThat(request("front", 2, Map.of()).message()).contains("deployed without shards");
         assertThat(request("prices", 3, PRICES).message()).contains("a divisor or a multiple");
         assertThat(stage.read(0, "front.totals", "{}").outcome()).isEqualTo("[2,1002,1000,0]");
+    }
+
+    @Test
+    void codeThatNamesAShardKeepsOnlyThatServiceAsItIs() {
+        String first =
+                "public static List<Integer> first(Read cx) { return cx.askShard(0, Prices::totals, null).get(); }";
+        stage.cluster.deploy(
+                TestJars.compile(SOURCE.formatted("x").replace("static int sum(", first + "static int sum(")), 1);
+
+        assertThat(request("prices", 4, PRICES).message())
+                .contains("depend on their numbers", "askShard at", "Front.first");
+        reshard("stock", 4, STOCK, () -> {});
     }
 
     @Test
