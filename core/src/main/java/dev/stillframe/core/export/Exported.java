@@ -30,7 +30,9 @@ public record Exported(
         ELSEWHERE,
         RESHARDED,
         TOO_OLD,
-        NOT_NOW
+        NOT_NOW,
+        /** A row cannot be given. The only line is the reason, as plain text. */
+        LACKING
     }
 
     /** A row or a change, as a JSON object. */
@@ -38,6 +40,10 @@ public record Exported(
 
     static Exported of(long id, Outcome outcome) {
         return new Exported(id, outcome, 0, List.of(), null);
+    }
+
+    static Exported lacking(long id, String reason) {
+        return new Exported(id, Outcome.LACKING, 0, List.of(new Line(0, reason)), null);
     }
 
     public static Exported read(Decoder in) {

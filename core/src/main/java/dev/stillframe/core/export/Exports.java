@@ -189,7 +189,9 @@ public final class Exports {
         Topology topology = node.topology();
         List<Exported> answers = new ArrayList<>();
         for (Part part : asked.parts()) {
-            if (part.answer != null) {
+            if (part.answer != null && part.answer.outcome() == Exported.Outcome.LACKING) {
+                return Pages.lacking(asked.ask(), part.answer);
+            } else if (part.answer != null) {
                 answers.add(part.answer);
             } else if (part.tooOld.cardinality() >= topology.voting()
                     || (part.tooOld.cardinality() >= topology.majority() && part.tries > topology.voting())) {

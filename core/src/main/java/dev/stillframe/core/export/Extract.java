@@ -32,7 +32,7 @@ final class Extract {
     private static final int PAGE_BYTES = 512 << 10;
     private static final int CHANGES_BYTES = 128 << 10;
 
-    /** A block is never split, and JSON can be any number of times longer than its row. Values past this are left out. */
+    /** A block is never split, and JSON can be any number of times longer than its row. A block past this is refused. */
     private static final long MOST_BYTES = 16 << 20;
 
     private final AskExport ask;
@@ -79,7 +79,11 @@ final class Extract {
         List<Entry> rows = state.scan(from, StateKeys.after(prefix), PAGE_ROWS, PAGE_BYTES, false);
         int taken = 0;
         for (; taken < rows.size() && bytes < MOST_BYTES / 8; taken++) {
-            add(0, shard, rows.get(taken).key(), rows.get(taken).value());
+            String lacking =
+                    add(0, shard, rows.get(taken).key(), rows.get(taken).value());
+            if (lacking != null) {
+                return Exported.lacking(ask.id(), lacking);
+            }
         }
         Page next = page.shard() + 1 < shards.size() ? new Page(generation, page.shard() + 1, new byte[0]) : null;
         if (taken < rows.size() || taken == PAGE_ROWS || Range.bytesOf(rows) > PAGE_BYTES) {
@@ -99,8 +103,10 @@ final class Extract {
             for (Changes.Cursor row = block.changes().cursor(); !held.isEmpty() && row.next(); ) {
                 byte[] key = row.key();
                 Shard shard = held.get(StateKeys.tableOf(key));
-                if (shard != null) {
-                    add(block.stamp(), shard, key, row.isDelete() ? null : row.value());
+                String lacking =
+                        shard == null ? null : add(block.stamp(), shard, key, row.isDelete() ? null : row.value());
+                if (lacking != null) {
+                    return Exported.lacking(ask.id(), lacking);
                 }
             }
         }
@@ -133,32 +139,42 @@ final class Extract {
         return lastShards;
     }
 
-    private void add(long stamp, Shard shard, byte[] key, byte @Nullable [] value) {
+    /** Returns why the row cannot be given, or null once it is added. */
+    private @Nullable String add(long stamp, Shard shard, byte[] key, byte @Nullable [] value) {
+        if (bytes >= MOST_BYTES) {
+            return "one block changed more of " + table + " than fits in " + (MOST_BYTES >> 20) + " MiB of JSON";
+        }
         Decoder ownKey = new Decoder(key, Long.BYTES, key.length - Long.BYTES);
         String keyJson =
                 json(shard, () -> table.key().asValue().toJsonWithin(table.key().read(ownKey), MOST_BYTES));
-        String valueJson = value == null || bytes >= MOST_BYTES
+        String valueJson = value == null
                 ? null
                 : json(shard, () -> table.value().toJsonWithin(table.value().fromBytes(value), MOST_BYTES));
+        if (keyJson == null || (value != null && valueJson == null)) {
+            return "a row of " + table + " in " + shard.name()
+                    + (keyJson == null ? "" : ", with the key " + keyJson + ",") + " cannot be decoded, or is over "
+                    + (MOST_BYTES >> 20) + " MiB as JSON";
+        }
         byte[] line = Json.object(out -> {
             if (stamp > 0) {
                 out.writeStringField("stamp", Long.toString(stamp));
             }
             out.writeStringField("shard", shard.name());
             out.writeFieldName("key");
-            out.writeRawValue(Objects.requireNonNullElse(keyJson, "null"));
+            out.writeRawValue(keyJson);
             if (valueJson != null) {
                 out.writeFieldName("value");
                 out.writeRawValue(valueJson);
             } else {
-                out.writeBooleanField(value == null ? "deleted" : "omitted", true);
+                out.writeBooleanField("deleted", true);
             }
         });
         bytes += line.length;
         lines.add(new Exported.Line(stamp, new String(line, StandardCharsets.UTF_8)));
+        return null;
     }
 
-    /** Null if it is too long, or its constructor refuses it. One such row must not stop a follower for good. */
+    /** Null if it is too long, or its constructor refuses it. */
     private @Nullable String json(Shard shard, Supplier<byte @Nullable []> conversion) {
         try {
             byte[] json = Arguments.convert(shard, limits, Code.SERVICE_ERROR, conversion);

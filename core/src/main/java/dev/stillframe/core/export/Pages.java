@@ -11,6 +11,7 @@ import dev.stillframe.core.cluster.Topology;
 import dev.stillframe.core.frame.Tokens;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Makes a client's answer of every group's part. */
 final class Pages {
@@ -44,6 +45,14 @@ final class Pages {
                 frame,
                 tokens,
                 out -> out.writeStringField("next", next == null ? null : next.text()));
+    }
+
+    /** An answer that left a row out would make the follower's copy wrong. */
+    static Failure lacking(AskExport ask, Exported part) {
+        String reason = part.lines().stream().map(Exported.Line::json).collect(Collectors.joining());
+        return ask.page() == null
+                ? new Failure(Code.BAD_TOKEN, reason + ": begin again with the table's rows")
+                : new Failure(Code.SERVICE_ERROR, reason + ": rewrite or delete it");
     }
 
     static Failure tooOld(AskExport ask, int group, Limits limits) {

@@ -27,17 +27,31 @@ class FollowedTableTest {
 
                 record Price(int version, String note) {}
 
+                static final Table<Integer, Flags> WORDY = Table.of("wordy", Integer.class, Flags.class);
+
+                record Flag(boolean %s) {}
+
+                record Flags(List<Flag> flags) {}
+
+                record Bulk(@ShardKey int id, int rows, int kilobytes) {}
+
+                @Exposed public static void bulk(Update cx, Bulk bulk) {
+                    for (int row = 0; row < bulk.rows(); row++) {
+                        cx.put(WORDY, row, new Flags(java.util.stream.Stream.generate(() -> new Flag(true)).limit(bulk.kilobytes()).toList()));
+                    }
+                }
+
                 record Change(@ShardKey int id, int version, int noteLength) {}
 
                 @Exposed public static void set(Update cx, Change change) {
-                    if (change.version() % 5 == 0) {
+                    if (change.version() %% 5 == 0) {
                         cx.delete(PRICES, change.id());
                     } else {
                         cx.put(PRICES, change.id(), new Price(change.version(), "x".repeat(change.noteLength())));
                     }
                 }
             }
-            """);
+            """.formatted("f".repeat(1_000)));
 
     private final Stage stage = new Stage(JAR, 3, Limits.DEFAULTS, 64 << 20, 1);
     private final SplittableRandom random = new SplittableRandom(1);
@@ -113,6 +127,27 @@ class FollowedTableTest {
         assertThat(changes().message()).contains("no longer keeps the changes");
         assertThat(stage.cluster.machine(0).replica().status().gauges().get("change_log_bytes"))
                 .isLessThan(2 << 20);
+    }
+
+    @Test
+    void whatCannotBeGivenWholeIsRefusedAndNotLeftOut() {
+        copyRows(() -> {});
+        stage.update(8, "prices.bulk", "{'id':1,'rows':40,'kilobytes':500}").result();
+        stage.runFor(300);
+
+        Stage.Reply changes = stage.export(5, (it, done) -> it.changes("prices", "wordy", token, done));
+        assertThat(changes.code()).isEqualTo("bad_token");
+        assertThat(changes.message()).contains("one block changed more of prices.wordy");
+
+        stage.update(8, "prices.bulk", "{'id':1,'rows':1,'kilobytes':17000}").result();
+        Stage.Reply rows = stage.export(5, (it, done) -> it.rows("prices", "wordy", null, null, done));
+        if (rows.code().equals("ok")) {
+            assertThat(rows.body().get("rows")).as("the other shard's").isEmpty();
+            String next = rows.body().get("next").asText();
+            rows = stage.export(5, (it, done) -> it.rows("prices", "wordy", null, next, done));
+        }
+        assertThat(rows.code()).isEqualTo("service_error");
+        assertThat(rows.message()).contains("with the key 0,");
     }
 
     @Test
