@@ -25,7 +25,7 @@ that this one skips (`Evolution.mayRefuse`). It runs on a snapshot on the bulk w
 
 - A row that the running version cannot read either is no obstacle, or a bad deployment could never be mended.
 - A key holds an enum's place, not its name. So a table that a rollback removes leaves its constants behind (`LeftKeys`). Tables that
-  `5b61dd7` left have no such note.
+  `5b61dd7` left have no such note, so they return only in a jar that has run before.
 
 ## Old versions
 

@@ -41,6 +41,12 @@ public final class LeftKeys {
         List<String> obstacles = new ArrayList<>();
         forEach(release, found, (table, key) -> {
             byte[] row = state.get(key);
+            // Stillframe 0.1.0 noted no constants, so only a version that has had the table can vouch for their order.
+            if (row == null && !table.key().constants().isEmpty() && !PastReleases.includes(state, release.release())) {
+                obstacles.add(table + ": has rows from an earlier version, which left no record of the enum in its key;"
+                        + " first deploy the jar that last had the table, or delete them with `stillframe drop " + table
+                        + "`");
+            }
             List<List<String>> written = row == null
                     ? List.of()
                     : new Decoder(row, 1, row.length - 1).list(names -> names.list(Decoder::string));
