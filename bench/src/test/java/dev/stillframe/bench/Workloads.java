@@ -6,7 +6,7 @@ import dev.stillframe.bench.market.Layout;
 import dev.stillframe.bench.market.Market;
 import dev.stillframe.bench.workload.Workload;
 import dev.stillframe.bench.workload.WorkloadFile;
-import dev.stillframe.core.call.Consistency;
+import dev.stillframe.core.runtime.call.Consistency;
 import java.time.Instant;
 
 /** A small workload for tests to vary. */

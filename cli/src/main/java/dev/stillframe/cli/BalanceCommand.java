@@ -8,7 +8,7 @@ import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.cluster.ShardLoad;
 import dev.stillframe.cluster.ShardMover;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

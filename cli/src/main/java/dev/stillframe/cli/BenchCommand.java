@@ -16,7 +16,7 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.LocalCluster;
-import dev.stillframe.core.call.Consistency;
+import dev.stillframe.core.runtime.call.Consistency;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;

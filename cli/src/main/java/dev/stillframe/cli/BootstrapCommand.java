@@ -1,7 +1,7 @@
 package dev.stillframe.cli;
 
 import dev.stillframe.cluster.Bootstrap;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -3,7 +3,7 @@ package dev.stillframe.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.Installation;
-import dev.stillframe.core.catalog.Release;
+import dev.stillframe.core.group.catalog.Release;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

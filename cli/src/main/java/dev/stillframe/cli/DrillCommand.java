@@ -2,8 +2,8 @@ package dev.stillframe.cli;
 
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.LocalCluster;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.drill.Drill;
 import dev.stillframe.drill.Report;
 import dev.stillframe.drill.Scenario;

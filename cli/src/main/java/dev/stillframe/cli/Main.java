@@ -1,7 +1,7 @@
 package dev.stillframe.cli;
 
 import dev.stillframe.cluster.ClusterException;
-import dev.stillframe.core.cluster.Version;
+import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;

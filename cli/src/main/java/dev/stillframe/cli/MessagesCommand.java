@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.MessageAdmin;
-import dev.stillframe.core.message.Triage;
+import dev.stillframe.core.across.message.Triage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

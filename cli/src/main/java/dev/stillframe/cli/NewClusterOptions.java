@@ -3,7 +3,7 @@ package dev.stillframe.cli;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.Member;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.stillframe.cli;
 
 import dev.stillframe.cluster.ShardLoad;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;

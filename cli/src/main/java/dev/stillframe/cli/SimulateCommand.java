@@ -1,7 +1,7 @@
 package dev.stillframe.cli;
 
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.simulator.run.Coverage;
 import dev.stillframe.simulator.run.Outcome;
 import dev.stillframe.simulator.run.Run;

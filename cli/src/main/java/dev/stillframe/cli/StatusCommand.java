@@ -4,7 +4,7 @@ import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.cluster.ShardLoad;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;

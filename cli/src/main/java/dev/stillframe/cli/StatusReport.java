@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeStatus;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.stillframe.cli;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.Installation;
-import dev.stillframe.core.proof.Proof;
+import dev.stillframe.core.reads.proof.Proof;
 import dev.stillframe.verifier.InvalidProof;
 import dev.stillframe.verifier.Verified;
 import dev.stillframe.verifier.Verifier;

@@ -99,7 +99,7 @@ class JsonTest {
 
     @Test
     void everyCodeOfTheClusterIsKnown() {
-        for (var code : dev.stillframe.core.call.Code.values()) {
+        for (var code : dev.stillframe.core.runtime.call.Code.values()) {
             assertThat(Code.of(code.label()).name()).isEqualTo(code.name());
         }
         assertThat(Code.of("not_invented_yet")).isEqualTo(Code.OTHER);

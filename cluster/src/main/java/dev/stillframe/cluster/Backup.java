@@ -1,16 +1,16 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.backup.ChannelAudit;
-import dev.stillframe.core.backup.Restoration;
-import dev.stillframe.core.checkpoint.Checkpoint;
-import dev.stillframe.core.checkpoint.CheckpointFile;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Seat;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.cluster.Version;
-import dev.stillframe.core.ledger.AppliedBlock;
-import dev.stillframe.core.wire.MalformedException;
-import dev.stillframe.core.wire.Sha256;
+import dev.stillframe.core.across.backup.ChannelAudit;
+import dev.stillframe.core.across.backup.Restoration;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Seat;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.checkpoint.Checkpoint;
+import dev.stillframe.core.group.checkpoint.CheckpointFile;
+import dev.stillframe.core.group.ledger.AppliedBlock;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

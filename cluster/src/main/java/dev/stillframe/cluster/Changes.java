@@ -1,6 +1,6 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

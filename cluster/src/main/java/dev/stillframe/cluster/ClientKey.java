@@ -2,7 +2,7 @@ package dev.stillframe.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.stillframe.core.wire.Sha256;
+import dev.stillframe.core.base.wire.Sha256;
 import java.util.List;
 
 /**

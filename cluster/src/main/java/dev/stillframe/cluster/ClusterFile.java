@@ -1,9 +1,9 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.wire.Sha256;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Sha256;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package dev.stillframe.cluster;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;

@@ -1,8 +1,8 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.ReaderChoice;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.ReaderChoice;
+import dev.stillframe.core.base.cluster.Topology;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.host.DiskFile;
+import dev.stillframe.core.runtime.host.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -5,8 +5,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.stillframe.core.host.Disk;
-import dev.stillframe.core.host.DiskFile;
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,8 +1,8 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.backup.Founding;
-import dev.stillframe.core.checkpoint.Checkpoint;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.across.backup.Founding;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.checkpoint.Checkpoint;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;

@@ -1,9 +1,9 @@
 package dev.stillframe.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.stillframe.core.cluster.NextEpoch;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.cluster.Version;
+import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;

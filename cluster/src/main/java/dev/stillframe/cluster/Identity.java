@@ -2,9 +2,9 @@ package dev.stillframe.cluster;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.wire.Encoder;
-import dev.stillframe.core.wire.Sha256;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.Sha256;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.stillframe.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.message.Triage;
+import dev.stillframe.core.across.message.Triage;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Gatherers;

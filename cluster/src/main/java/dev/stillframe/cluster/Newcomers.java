@@ -1,6 +1,6 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.checkpoint.Checkpoint;
-import dev.stillframe.core.checkpoint.Checkpoints;
+import dev.stillframe.core.group.checkpoint.Checkpoint;
+import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Files;

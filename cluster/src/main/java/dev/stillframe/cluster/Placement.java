@@ -1,6 +1,6 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.math.BigInteger;
 
 /** Puts nodes on hosts: equal loads, each group's replicas apart, and the preferred leaders spread evenly. */

@@ -2,8 +2,8 @@ package dev.stillframe.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.stillframe.core.cluster.Seat;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Seat;
+import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,11 +3,11 @@ package dev.stillframe.cluster;
 import static dev.stillframe.cluster.ClusterFileText.quoted;
 import static java.util.stream.Collectors.joining;
 
-import dev.stillframe.core.cluster.ReaderChoice;
-import dev.stillframe.core.cluster.Seat;
-import dev.stillframe.core.cluster.Seat.Kind;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.cluster.Version;
+import dev.stillframe.core.base.cluster.ReaderChoice;
+import dev.stillframe.core.base.cluster.Seat;
+import dev.stillframe.core.base.cluster.Seat.Kind;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;

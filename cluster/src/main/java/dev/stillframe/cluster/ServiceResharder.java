@@ -1,8 +1,8 @@
 package dev.stillframe.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.stillframe.core.catalog.Homes;
-import dev.stillframe.core.catalog.Shard;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Shard;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;

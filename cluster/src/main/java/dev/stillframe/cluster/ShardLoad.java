@@ -1,7 +1,7 @@
 package dev.stillframe.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

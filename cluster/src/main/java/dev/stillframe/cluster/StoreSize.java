@@ -1,6 +1,6 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 
 /** How large a node's store of rows may grow, unless the operator says. The store lies outside the heap. */

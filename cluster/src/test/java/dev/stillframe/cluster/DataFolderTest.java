@@ -3,7 +3,7 @@ package dev.stillframe.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.stillframe.core.host.DiskFile;
+import dev.stillframe.core.runtime.host.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;

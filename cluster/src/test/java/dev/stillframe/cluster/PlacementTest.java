@@ -2,7 +2,7 @@ package dev.stillframe.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.Arrays;
 import java.util.HashSet;
 import net.jqwik.api.Example;

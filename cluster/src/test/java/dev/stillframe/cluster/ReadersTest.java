@@ -2,8 +2,8 @@ package dev.stillframe.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.stillframe.core.cluster.NextEpoch;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.stillframe.drill;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.history.Call;
 import dev.stillframe.history.Operation;
 import dev.stillframe.history.Reply;

@@ -1,6 +1,6 @@
 package dev.stillframe.drill;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.history.Span;
 import java.util.ArrayList;

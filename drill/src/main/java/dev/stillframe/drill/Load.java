@@ -2,8 +2,8 @@ package dev.stillframe.drill;
 
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.history.Call;
 import dev.stillframe.history.Reply;
 import dev.stillframe.history.Setup;

@@ -1,7 +1,7 @@
 package dev.stillframe.drill;
 
 import dev.stillframe.cluster.Member;
-import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.history.Span;
 import java.util.List;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package dev.stillframe.drill;
 
 import dev.stillframe.cluster.Member;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import java.util.stream.Collectors;
 

@@ -1,6 +1,6 @@
 package dev.stillframe.drill;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.Locale;
 import java.util.function.Consumer;
 

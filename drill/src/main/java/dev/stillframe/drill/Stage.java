@@ -6,7 +6,7 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.cluster.Member;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.history.Span;
 import dev.stillframe.history.check.Rule;

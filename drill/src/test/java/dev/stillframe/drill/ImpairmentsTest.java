@@ -2,7 +2,7 @@ package dev.stillframe.drill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.history.Circumstance.Calm;
 import dev.stillframe.history.Span;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.stillframe.server;
 
 import dev.stillframe.cluster.Faults.DiskFaults;
-import dev.stillframe.core.host.Disk;
-import dev.stillframe.core.host.DiskFile;
-import dev.stillframe.core.host.FallibleDisk;
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.DiskFile;
+import dev.stillframe.core.runtime.host.FallibleDisk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 

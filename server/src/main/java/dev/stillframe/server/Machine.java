@@ -3,7 +3,7 @@ package dev.stillframe.server;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.server.http.HttpListener;
 import java.io.File;
 import java.lang.management.ManagementFactory;

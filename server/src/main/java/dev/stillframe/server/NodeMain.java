@@ -2,7 +2,7 @@ package dev.stillframe.server;
 
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.NodeFolder;
-import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.base.wire.MalformedException;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -5,8 +5,8 @@ import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.StoreSize;
-import dev.stillframe.core.cluster.Memory;
-import dev.stillframe.core.cluster.Settings;
+import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.Settings;
 import java.lang.management.ManagementFactory;
 
 /** Works out a node's settings from its folder, its command line and its machine. */

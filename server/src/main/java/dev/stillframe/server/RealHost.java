@@ -1,8 +1,8 @@
 package dev.stillframe.server;
 
-import dev.stillframe.core.host.Disk;
-import dev.stillframe.core.host.Host;
-import dev.stillframe.core.host.Worker;
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.server.link.FaultyInbox;
 import dev.stillframe.server.link.Links;
 import java.lang.management.ManagementFactory;

@@ -6,7 +6,7 @@ import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.PrivateFile;
 import dev.stillframe.cluster.Roster;
-import dev.stillframe.core.host.Disk;
+import dev.stillframe.core.runtime.host.Disk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

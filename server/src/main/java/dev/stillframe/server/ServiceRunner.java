@@ -1,6 +1,6 @@
 package dev.stillframe.server;
 
-import dev.stillframe.core.host.Worker;
+import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.core.sandbox.ServiceThread;
 import dev.stillframe.server.lane.ThreadClock;
 import java.util.concurrent.BlockingQueue;

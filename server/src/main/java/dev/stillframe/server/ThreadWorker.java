@@ -1,6 +1,6 @@
 package dev.stillframe.server;
 
-import dev.stillframe.core.host.Worker;
+import dev.stillframe.core.runtime.host.Worker;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;

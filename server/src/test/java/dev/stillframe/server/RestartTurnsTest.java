@@ -2,7 +2,7 @@ package dev.stillframe.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;

@@ -1,7 +1,7 @@
 package dev.stillframe.simulator;
 
-import dev.stillframe.core.host.FallibleDisk;
-import dev.stillframe.core.host.MemoryDisk;
+import dev.stillframe.core.runtime.host.FallibleDisk;
+import dev.stillframe.core.runtime.host.MemoryDisk;
 import java.io.IOException;
 
 /** A machine's disk drive, which can be slow, fail in the middle of a job, or be given another disk. */

@@ -1,11 +1,11 @@
 package dev.stillframe.simulator;
 
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.call.Response;
-import dev.stillframe.core.cluster.Settings;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.replica.Replica;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Response;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;

@@ -1,6 +1,6 @@
 package dev.stillframe.simulator;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.stillframe.simulator;
 
-import dev.stillframe.core.host.Worker;
+import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;

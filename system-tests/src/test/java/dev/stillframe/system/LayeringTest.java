@@ -3,12 +3,14 @@ package dev.stillframe.system;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +48,37 @@ class LayeringTest {
                         type -> !type.getName().startsWith("dev.stillframe.")
                                 || Arrays.stream(allowed).anyMatch(type.getName()::startsWith)))
                 .allowEmptyShould(true)
+                .check(PRODUCT);
+    }
+
+    @Test
+    void eachWingOfTheCoreSeesOnlyThoseBeforeIt() {
+        List<String> wings =
+                List.of("base", "codec", "sandbox", "app", "runtime", "group", "across", "reads", "updates", "replica");
+        String[] packages =
+                wings.stream().map(wing -> "dev.stillframe.core." + wing + "..").toArray(String[]::new);
+        classes()
+                .that()
+                .resideInAPackage("dev.stillframe.core.*..")
+                .should()
+                .resideInAnyPackage(packages)
+                .check(PRODUCT);
+        for (int i = 1; i < packages.length; i++) {
+            noClasses()
+                    .that()
+                    .resideInAnyPackage(Arrays.copyOf(packages, i))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAPackage(packages[i])
+                    .check(PRODUCT);
+        }
+    }
+
+    @Test
+    void thePackagesOfEachWingHaveNoCycles() {
+        slices().matching("dev.stillframe.core.(*).(*)..")
+                .should()
+                .beFreeOfCycles()
                 .check(PRODUCT);
     }
 

@@ -3,7 +3,7 @@ package dev.stillframe.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.Installation;
-import dev.stillframe.core.cluster.Version;
+import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -43,8 +43,8 @@ final class NextRelease {
                 "core",
                 "Survey",
                 "node.send\\(peer, new Poll\\(\\)\\)",
-                "node.outbox().send(peer, dev.stillframe.core.link.Tag.valueOf(node.topology()." + IS_NEXT
-                        + " ? \"LATER_POLL\" : \"POLL\"), new dev.stillframe.core.wire.Encoder())");
+                "node.outbox().send(peer, dev.stillframe.core.runtime.link.Tag.valueOf(node.topology()." + IS_NEXT
+                        + " ? \"LATER_POLL\" : \"POLL\"), new dev.stillframe.core.base.wire.Encoder())");
         build.edit("cluster", "RosterText", "format > FORMAT", "format > FORMAT + 1");
         build.edit("cluster", "RosterText", "FORMAT,", "FORMAT + (topology." + IS_NEXT + " ? 1 : 0),");
         build.compileInto(home.resolve("lib"));

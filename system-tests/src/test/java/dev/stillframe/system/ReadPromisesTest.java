@@ -11,7 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.history.Block;
 import dev.stillframe.history.probe.Argument;
 import dev.stillframe.history.probe.Step;

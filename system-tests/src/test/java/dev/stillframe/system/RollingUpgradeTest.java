@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Installation;
-import dev.stillframe.core.cluster.Version;
+import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.catalog.Release;
+import dev.stillframe.core.group.catalog.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.stillframe.testkit;
 
-import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.runtime.call.Failure;
 
 /** A call that has no result, after any retries. */
 public final class CallFailed extends RuntimeException {

@@ -1,9 +1,9 @@
 package dev.stillframe.testkit;
 
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.call.Response;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;

@@ -1,8 +1,8 @@
 package dev.stillframe.testkit;
 
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.call.Response;
 import dev.stillframe.core.codec.Codecs;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.SplittableRandom;

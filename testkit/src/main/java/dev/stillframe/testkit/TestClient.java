@@ -3,11 +3,11 @@ package dev.stillframe.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.api.Pending;
-import dev.stillframe.core.call.Answer;
-import dev.stillframe.core.call.Consistency;
-import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.call.Response;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package dev.stillframe.testkit;
 
 import dev.stillframe.core.app.ApplicationJar;
-import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.ReaderChoice;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.ReaderChoice;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.io.IOException;

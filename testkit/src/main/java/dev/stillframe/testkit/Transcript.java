@@ -1,8 +1,8 @@
 package dev.stillframe.testkit;
 
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.host.ServiceLog;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.host.ServiceLog;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package dev.stillframe.verifier;
 
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.ledger.Header;
-import dev.stillframe.core.proof.Evidence;
-import dev.stillframe.core.proof.Signature;
-import dev.stillframe.core.state.ProvenRows;
-import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.state.ProvenRows;
+import dev.stillframe.core.reads.proof.Evidence;
+import dev.stillframe.core.reads.proof.Signature;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

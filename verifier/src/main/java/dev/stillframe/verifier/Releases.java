@@ -2,10 +2,10 @@ package dev.stillframe.verifier;
 
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
-import dev.stillframe.core.catalog.Catalog;
-import dev.stillframe.core.catalog.Deployment;
-import dev.stillframe.core.catalog.Placement;
-import dev.stillframe.core.catalog.Release;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Release;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

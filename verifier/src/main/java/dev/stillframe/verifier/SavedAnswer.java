@@ -1,15 +1,15 @@
 package dev.stillframe.verifier;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.ledger.Header;
-import dev.stillframe.core.proof.Evidence;
-import dev.stillframe.core.proof.Excerpt;
-import dev.stillframe.core.proof.Proof;
-import dev.stillframe.core.proof.Signature;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.MalformedException;
-import dev.stillframe.core.wire.Sha256;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.reads.proof.Evidence;
+import dev.stillframe.core.reads.proof.Excerpt;
+import dev.stillframe.core.reads.proof.Proof;
+import dev.stillframe.core.reads.proof.Signature;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

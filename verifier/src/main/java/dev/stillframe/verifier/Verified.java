@@ -1,6 +1,6 @@
 package dev.stillframe.verifier;
 
-import dev.stillframe.core.proof.Proof;
+import dev.stillframe.core.reads.proof.Proof;
 import java.util.Map;
 
 /**

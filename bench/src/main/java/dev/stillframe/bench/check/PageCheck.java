@@ -15,7 +15,7 @@ import dev.stillframe.bench.model.Rows;
 import dev.stillframe.bench.model.Wrong;
 import dev.stillframe.bench.tally.Findings;
 import dev.stillframe.bench.tally.Judgement;
-import dev.stillframe.core.call.Consistency;
+import dev.stillframe.core.runtime.call.Consistency;
 import java.util.Arrays;
 
 /** Holds a read to the history: its token, its heights, its bytes and its age. Many threads may use it at once. */

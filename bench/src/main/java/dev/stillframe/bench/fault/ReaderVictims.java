@@ -1,7 +1,7 @@
 package dev.stillframe.bench.fault;
 
 import dev.stillframe.bench.workload.Fault;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

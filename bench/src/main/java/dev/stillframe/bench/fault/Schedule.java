@@ -10,7 +10,7 @@ import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeStatus;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;

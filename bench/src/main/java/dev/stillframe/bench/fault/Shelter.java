@@ -1,6 +1,6 @@
 package dev.stillframe.bench.fault;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 
 /**
  * The nodes that random faults pass over, so that some processes live for the whole run and a slow leak shows: the last

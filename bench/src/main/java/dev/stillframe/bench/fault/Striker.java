@@ -9,7 +9,7 @@ import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.Replacement;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

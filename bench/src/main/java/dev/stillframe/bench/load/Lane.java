@@ -8,7 +8,7 @@ import dev.stillframe.bench.market.Call;
 import dev.stillframe.bench.workload.Phase;
 import dev.stillframe.bench.workload.UpdateKind;
 import dev.stillframe.bench.workload.Workload;
-import dev.stillframe.core.call.Consistency;
+import dev.stillframe.core.runtime.call.Consistency;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,7 +1,7 @@
 package dev.stillframe.bench.load;
 
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,7 +2,7 @@ package dev.stillframe.bench.load;
 
 import dev.stillframe.bench.market.Market;
 import dev.stillframe.bench.workload.Workload;
-import dev.stillframe.core.call.Consistency;
+import dev.stillframe.core.runtime.call.Consistency;
 import java.time.Duration;
 import java.time.Instant;
 

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.stillframe.bench.http.Exchange;
 import dev.stillframe.bench.market.Call;
-import dev.stillframe.core.call.Consistency;
+import dev.stillframe.core.runtime.call.Consistency;
 import io.netty.buffer.ByteBuf;
 import java.util.Locale;
 

@@ -3,8 +3,8 @@ package dev.stillframe.bench.load;
 import dev.stillframe.bench.market.Call;
 import dev.stillframe.bench.workload.PageKind;
 import dev.stillframe.bench.workload.UpdateKind;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 
 /**
  * One request and its end.

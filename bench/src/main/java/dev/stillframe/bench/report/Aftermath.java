@@ -4,7 +4,7 @@ import dev.stillframe.bench.fault.Strike;
 import dev.stillframe.bench.tally.Timeline.Ending;
 import dev.stillframe.bench.tally.Timeline.Mark;
 import dev.stillframe.bench.workload.Fault;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.stillframe.bench.report;
 
 import dev.stillframe.bench.workload.Workload;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

@@ -6,7 +6,7 @@ import dev.stillframe.bench.workload.Workload;
 import dev.stillframe.bench.workload.WorkloadFile;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterFolder;
-import dev.stillframe.core.call.Consistency;
+import dev.stillframe.core.runtime.call.Consistency;
 import java.io.PrintWriter;
 import java.util.Map;
 import java.util.OptionalInt;

@@ -5,7 +5,7 @@ import dev.stillframe.bench.market.Layout;
 import dev.stillframe.bench.market.Service;
 import dev.stillframe.bench.market.Shard;
 import dev.stillframe.cluster.ClusterException;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

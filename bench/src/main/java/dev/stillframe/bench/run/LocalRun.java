@@ -9,7 +9,7 @@ import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.LocalCluster;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -9,7 +9,7 @@ import dev.stillframe.bench.market.Market;
 import dev.stillframe.bench.report.Results;
 import dev.stillframe.bench.tally.Timeline;
 import dev.stillframe.bench.watch.Subject;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.time.Duration;

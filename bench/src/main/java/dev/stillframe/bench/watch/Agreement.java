@@ -3,7 +3,7 @@ package dev.stillframe.bench.watch;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.NodeStatus;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -3,7 +3,7 @@ package dev.stillframe.bench.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.bench.workload.Fault.Who;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.bench.load.Share;
 import dev.stillframe.bench.market.Layout;
 import dev.stillframe.bench.market.Service;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;

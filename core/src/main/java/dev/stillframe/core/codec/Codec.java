@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
-import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
 import java.io.IOException;
 import java.lang.invoke.MethodType;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.stillframe.core.codec;
 
-import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.base.wire.Encoder;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 

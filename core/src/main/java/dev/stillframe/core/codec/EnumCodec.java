@@ -1,8 +1,8 @@
 package dev.stillframe.core.codec;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

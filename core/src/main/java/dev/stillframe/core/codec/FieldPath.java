@@ -1,6 +1,6 @@
 package dev.stillframe.core.codec;
 
-import dev.stillframe.core.wire.Decoder;
+import dev.stillframe.core.base.wire.Decoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

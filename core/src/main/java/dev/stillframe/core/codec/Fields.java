@@ -1,7 +1,7 @@
 package dev.stillframe.core.codec;
 
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.MalformedException;
 
 /** The steps of reading a record's body, which {@link ReaderGenerator} strings together in the order of the tags. */
 final class Fields {

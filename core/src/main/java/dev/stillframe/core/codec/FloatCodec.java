@@ -2,8 +2,8 @@ package dev.stillframe.core.codec;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 import java.io.IOException;
 import java.util.List;
 

@@ -3,9 +3,9 @@ package dev.stillframe.core.codec;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
-import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package dev.stillframe.core.codec;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
-import dev.stillframe.core.wire.Pieces;
+import dev.stillframe.core.base.wire.Pieces;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

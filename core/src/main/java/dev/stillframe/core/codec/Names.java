@@ -1,9 +1,9 @@
 package dev.stillframe.core.codec;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
-import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.stillframe.core.codec;
 
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
-import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.stillframe.core.codec;
 
-import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.base.wire.MalformedException;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;

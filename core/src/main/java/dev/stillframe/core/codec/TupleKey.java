@@ -1,7 +1,7 @@
 package dev.stillframe.core.codec;
 
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Tuple}'s numbers, one after another. */

@@ -1,9 +1,9 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.link.LinkMessage;
-import dev.stillframe.core.link.Tag;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.link.LinkMessage;
+import dev.stillframe.core.runtime.link.Tag;
 
 /** Asks a replica for a {@link CodeRow}: the deployment's, or a jar's. */
 record AskCode(byte[] key) implements LinkMessage {

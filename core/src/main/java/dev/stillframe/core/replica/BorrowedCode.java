@@ -1,11 +1,11 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.catalog.Catalogs;
-import dev.stillframe.core.catalog.Deployment;
-import dev.stillframe.core.catalog.Jars;
-import dev.stillframe.core.node.Node;
-import dev.stillframe.core.store.Cursor;
-import dev.stillframe.core.store.Store;
+import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.reads.store.Store;
+import dev.stillframe.core.runtime.node.Node;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

@@ -1,10 +1,10 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.ledger.Header;
-import dev.stillframe.core.node.Node;
-import dev.stillframe.core.time.Hello;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.runtime.time.Hello;
 import java.util.List;
 
 /**

@@ -1,10 +1,10 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.ledger.AppliedBlock;
-import dev.stillframe.core.link.LinkMessage;
-import dev.stillframe.core.link.Tag;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.runtime.link.LinkMessage;
+import dev.stillframe.core.runtime.link.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** A row of a replica's certified state, and that state's stamp. */

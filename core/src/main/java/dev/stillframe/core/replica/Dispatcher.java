@@ -1,26 +1,26 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.export.Exported;
-import dev.stillframe.core.feed.Blocks;
-import dev.stillframe.core.feed.ProvenPiece;
-import dev.stillframe.core.feed.TableSizes;
-import dev.stillframe.core.fetch.Behind;
-import dev.stillframe.core.frame.Confirmation;
-import dev.stillframe.core.link.Tag;
-import dev.stillframe.core.link.Via;
-import dev.stillframe.core.node.Node;
-import dev.stillframe.core.proof.Attest;
-import dev.stillframe.core.proof.Attested;
-import dev.stillframe.core.read.Relay;
-import dev.stillframe.core.read.Relayed;
-import dev.stillframe.core.read.Samples;
-import dev.stillframe.core.submit.Redirect;
-import dev.stillframe.core.submit.Settled;
-import dev.stillframe.core.survey.Vitals;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.MalformedException;
-import dev.stillframe.core.work.Suspicion;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.work.Suspicion;
+import dev.stillframe.core.reads.export.Exported;
+import dev.stillframe.core.reads.feed.Blocks;
+import dev.stillframe.core.reads.feed.ProvenPiece;
+import dev.stillframe.core.reads.feed.TableSizes;
+import dev.stillframe.core.reads.fetch.Behind;
+import dev.stillframe.core.reads.proof.Attest;
+import dev.stillframe.core.reads.proof.Attested;
+import dev.stillframe.core.reads.read.Relay;
+import dev.stillframe.core.reads.read.Relayed;
+import dev.stillframe.core.reads.read.Samples;
+import dev.stillframe.core.runtime.frame.Confirmation;
+import dev.stillframe.core.runtime.link.Tag;
+import dev.stillframe.core.runtime.link.Via;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.runtime.survey.Vitals;
+import dev.stillframe.core.updates.submit.Redirect;
+import dev.stillframe.core.updates.submit.Settled;
 
 /** Opens the batches that peers send, and hands each message to its protocol, or on toward the node that it is for. */
 final class Dispatcher {

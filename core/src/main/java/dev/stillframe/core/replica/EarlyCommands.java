@@ -1,8 +1,8 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.cluster.Memory;
-import dev.stillframe.core.link.Route;
-import dev.stillframe.core.submit.Forward;
+import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.runtime.link.Route;
+import dev.stillframe.core.updates.submit.Forward;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;

@@ -1,6 +1,6 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 
 /**
  * Where a node stands in its cluster, as the commands that change the cluster need to know.

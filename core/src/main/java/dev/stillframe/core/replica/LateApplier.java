@@ -1,12 +1,12 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.block.BlockRun;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.ledger.AppliedBlock;
-import dev.stillframe.core.ledger.Ledger;
-import dev.stillframe.core.node.Node;
-import dev.stillframe.core.work.Guard;
-import dev.stillframe.core.work.ServiceJobs;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.work.Guard;
+import dev.stillframe.core.group.work.ServiceJobs;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.BlockRun;
 
 /**
  * Applies a follower's blocks many at a time, on the service worker. The upper nodes of the tree are then copied and hashed

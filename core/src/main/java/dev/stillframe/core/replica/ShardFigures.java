@@ -1,12 +1,12 @@
 package dev.stillframe.core.replica;
 
 import dev.stillframe.core.app.TableType;
-import dev.stillframe.core.catalog.Catalog;
-import dev.stillframe.core.catalog.Shard;
-import dev.stillframe.core.ledger.StateKeys;
-import dev.stillframe.core.node.Node;
-import dev.stillframe.core.state.Snapshot;
-import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
 
 /**

@@ -1,13 +1,13 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.catalog.Catalog;
-import dev.stillframe.core.catalog.Shard;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.ledger.AppliedBlock;
-import dev.stillframe.core.metrics.Counter;
-import dev.stillframe.core.node.Node;
-import dev.stillframe.core.survey.Vitals;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.runtime.survey.Vitals;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;

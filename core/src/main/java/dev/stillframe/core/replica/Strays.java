@@ -1,10 +1,10 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.catalog.Catalog;
-import dev.stillframe.core.catalog.Shard;
-import dev.stillframe.core.ledger.StateKeys;
-import dev.stillframe.core.move.Move;
-import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
 import java.util.List;
 
 /** Finds rows in a group that the placement puts in another. */

@@ -1,13 +1,13 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.block.ReceiptIndex;
-import dev.stillframe.core.ledger.AppliedBlock;
-import dev.stillframe.core.ledger.Ledger;
-import dev.stillframe.core.node.Node;
-import dev.stillframe.core.state.Chunks;
-import dev.stillframe.core.state.Scrub;
-import dev.stillframe.core.work.Guard;
-import dev.stillframe.core.work.ServiceJobs;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.Chunks;
+import dev.stillframe.core.group.state.Scrub;
+import dev.stillframe.core.group.work.Guard;
+import dev.stillframe.core.group.work.ServiceJobs;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.ReceiptIndex;
 import java.util.Arrays;
 
 /**

@@ -1,17 +1,17 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.backup.Pins;
-import dev.stillframe.core.export.ExportServer;
-import dev.stillframe.core.feed.FeedServer;
-import dev.stillframe.core.feed.TableServer;
-import dev.stillframe.core.fetch.OwnRows;
-import dev.stillframe.core.fetch.RowServer;
-import dev.stillframe.core.frame.Frames;
-import dev.stillframe.core.frame.Horizon;
-import dev.stillframe.core.frame.Leaders;
-import dev.stillframe.core.ledger.Ledger;
-import dev.stillframe.core.node.Node;
-import dev.stillframe.core.work.ServiceJobs;
+import dev.stillframe.core.across.backup.Pins;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.work.ServiceJobs;
+import dev.stillframe.core.reads.export.ExportServer;
+import dev.stillframe.core.reads.feed.FeedServer;
+import dev.stillframe.core.reads.feed.TableServer;
+import dev.stillframe.core.reads.fetch.OwnRows;
+import dev.stillframe.core.reads.fetch.RowServer;
+import dev.stillframe.core.runtime.frame.Frames;
+import dev.stillframe.core.runtime.frame.Horizon;
+import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.node.Node;
 import java.io.IOException;
 
 /** All that only a group's replica runs: its part in the group, and what serves the group's state to others. */

@@ -1,28 +1,28 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.certify.Ping;
-import dev.stillframe.core.certify.Pulse;
-import dev.stillframe.core.certify.Report;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.export.AskExport;
-import dev.stillframe.core.feed.AskPiece;
-import dev.stillframe.core.feed.Subscribe;
-import dev.stillframe.core.fetch.Fetch;
-import dev.stillframe.core.frame.Ask;
-import dev.stillframe.core.link.Route;
-import dev.stillframe.core.link.Tag;
-import dev.stillframe.core.message.Deliver;
-import dev.stillframe.core.message.Delivered;
-import dev.stillframe.core.message.Stalled;
-import dev.stillframe.core.move.MoveNote;
-import dev.stillframe.core.node.Node;
-import dev.stillframe.core.propose.Proposer;
-import dev.stillframe.core.reproduce.Finding;
-import dev.stillframe.core.reproduce.Proposal;
-import dev.stillframe.core.reshard.ReshardNote;
-import dev.stillframe.core.submit.Forward;
-import dev.stillframe.core.time.Hello;
-import dev.stillframe.core.wire.Decoder;
+import dev.stillframe.core.across.message.Deliver;
+import dev.stillframe.core.across.message.Delivered;
+import dev.stillframe.core.across.message.Stalled;
+import dev.stillframe.core.across.move.MoveNote;
+import dev.stillframe.core.across.reshard.ReshardNote;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.certify.Ping;
+import dev.stillframe.core.group.certify.Pulse;
+import dev.stillframe.core.group.certify.Report;
+import dev.stillframe.core.reads.export.AskExport;
+import dev.stillframe.core.reads.feed.AskPiece;
+import dev.stillframe.core.reads.feed.Subscribe;
+import dev.stillframe.core.reads.fetch.Fetch;
+import dev.stillframe.core.runtime.frame.Ask;
+import dev.stillframe.core.runtime.link.Route;
+import dev.stillframe.core.runtime.link.Tag;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.runtime.time.Hello;
+import dev.stillframe.core.updates.propose.Proposer;
+import dev.stillframe.core.updates.reproduce.Finding;
+import dev.stillframe.core.updates.reproduce.Proposal;
+import dev.stillframe.core.updates.submit.Forward;
 
 /** Hands on the messages that only a group's replica takes. */
 final class VoterDispatcher {

@@ -1,13 +1,13 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.catalog.Leftovers;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.frame.Seals;
-import dev.stillframe.core.ledger.Ledger;
-import dev.stillframe.core.node.Node;
-import dev.stillframe.core.propose.Proposer;
-import dev.stillframe.core.state.Rows;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.frame.Seals;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.propose.Proposer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.stillframe.core.sandbox;
 
-import static dev.stillframe.core.cluster.Limits.MAX_JAR_BYTES;
+import static dev.stillframe.core.base.cluster.Limits.MAX_JAR_BYTES;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

@@ -5,8 +5,8 @@ import static dev.stillframe.core.codec.Samples.utf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.Samples.Shape;
-import dev.stillframe.core.wire.Encoder;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;

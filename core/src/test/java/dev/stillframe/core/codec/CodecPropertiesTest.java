@@ -2,8 +2,8 @@ package dev.stillframe.core.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.codec.Samples.Everything;
-import dev.stillframe.core.wire.MalformedException;
 import java.util.function.Function;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;

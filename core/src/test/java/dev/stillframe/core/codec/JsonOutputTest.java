@@ -3,8 +3,8 @@ package dev.stillframe.core.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonParser;
-import dev.stillframe.core.call.Json;
 import dev.stillframe.core.codec.Samples.Everything;
+import dev.stillframe.core.runtime.call.Json;
 import java.time.Instant;
 import java.util.Random;
 import net.jqwik.api.ForAll;

@@ -4,11 +4,11 @@ import static dev.stillframe.core.codec.Samples.keyCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.codec.Samples.Colour;
 import dev.stillframe.core.codec.Samples.Compound;
 import dev.stillframe.core.codec.Samples.Serial;
-import dev.stillframe.core.wire.Decoder;
-import dev.stillframe.core.wire.MalformedException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;

@@ -2,7 +2,7 @@ package dev.stillframe.core.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.base.wire.Encoder;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,16 +2,16 @@ package dev.stillframe.core.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.block.Identity;
-import dev.stillframe.core.call.Consistency;
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Memory;
-import dev.stillframe.core.cluster.Settings;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.link.Route;
-import dev.stillframe.core.submit.Command;
-import dev.stillframe.core.submit.Forward;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.link.Route;
+import dev.stillframe.core.updates.block.Identity;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.core.updates.submit.Forward;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,9 +2,9 @@ package dev.stillframe.core.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.checkpoint.ManualHost;
-import dev.stillframe.core.host.Disk;
-import dev.stillframe.core.host.Worker;
+import dev.stillframe.core.group.checkpoint.ManualHost;
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.Worker;
 import java.util.function.BooleanSupplier;
 
 /** Runs a whole replica that hears from nobody, on a clock that skips the time in which it would be idle. */

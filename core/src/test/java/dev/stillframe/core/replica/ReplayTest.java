@@ -2,10 +2,10 @@ package dev.stillframe.core.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Settings;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.host.MemoryDisk;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.host.MemoryDisk;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 

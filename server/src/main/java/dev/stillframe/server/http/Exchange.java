@@ -1,8 +1,8 @@
 package dev.stillframe.server.http;
 
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.wire.HeapBytes;
-import dev.stillframe.core.wire.Pieces;
+import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.base.wire.Pieces;
+import dev.stillframe.core.runtime.call.Code;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;

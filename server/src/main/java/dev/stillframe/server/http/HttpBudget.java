@@ -1,6 +1,6 @@
 package dev.stillframe.server.http;
 
-import dev.stillframe.core.wire.HeapBytes;
+import dev.stillframe.core.base.wire.HeapBytes;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

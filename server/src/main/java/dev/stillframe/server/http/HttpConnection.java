@@ -2,7 +2,7 @@ package dev.stillframe.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.stillframe.core.call.Code;
+import dev.stillframe.core.runtime.call.Code;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

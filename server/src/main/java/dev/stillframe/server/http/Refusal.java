@@ -1,6 +1,6 @@
 package dev.stillframe.server.http;
 
-import dev.stillframe.core.call.Code;
+import dev.stillframe.core.runtime.call.Code;
 import java.util.Map;
 
 /** Turns a request down on sight of its head, so that its body is never kept. */

@@ -1,6 +1,6 @@
 package dev.stillframe.server.lane;
 
-import dev.stillframe.core.call.Code;
+import dev.stillframe.core.runtime.call.Code;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;

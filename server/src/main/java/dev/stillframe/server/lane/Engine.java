@@ -1,10 +1,10 @@
 package dev.stillframe.server.lane;
 
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.call.Response;
-import dev.stillframe.core.read.Lane;
+import dev.stillframe.core.reads.read.Lane;
 import dev.stillframe.core.replica.Replica;
-import dev.stillframe.core.submit.Parsed;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.updates.submit.Parsed;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

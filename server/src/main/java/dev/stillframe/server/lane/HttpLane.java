@@ -1,10 +1,10 @@
 package dev.stillframe.server.lane;
 
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.call.Response;
-import dev.stillframe.core.submit.Parsed;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.updates.submit.Parsed;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.HttpServer;
 import dev.stillframe.server.net.PolledLoop;

@@ -1,6 +1,6 @@
 package dev.stillframe.server.lane;
 
-import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.HttpListener;
 import dev.stillframe.server.http.Route;

@@ -1,7 +1,7 @@
 package dev.stillframe.server.lane;
 
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.call.Response;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
 import java.util.function.Consumer;
 
 /** A read from its arrival on a lane until its answer. Only the thread that owns the lane changes it. */

@@ -1,9 +1,9 @@
 package dev.stillframe.server.lane;
 
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.call.Response;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.sandbox.ServiceThread;
-import dev.stillframe.core.submit.Parsed;
+import dev.stillframe.core.updates.submit.Parsed;
 import dev.stillframe.server.net.PolledLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.stillframe.server.lane;
 
-import dev.stillframe.core.call.Request;
+import dev.stillframe.core.runtime.call.Request;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -1,7 +1,7 @@
 package dev.stillframe.server.lane;
 
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.runtime.call.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

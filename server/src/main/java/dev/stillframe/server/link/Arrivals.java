@@ -1,6 +1,6 @@
 package dev.stillframe.server.link;
 
-import dev.stillframe.core.wire.HeapBytes;
+import dev.stillframe.core.base.wire.HeapBytes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

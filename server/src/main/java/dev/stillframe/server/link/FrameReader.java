@@ -1,6 +1,6 @@
 package dev.stillframe.server.link;
 
-import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.base.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 

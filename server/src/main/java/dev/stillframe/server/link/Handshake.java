@@ -2,9 +2,9 @@ package dev.stillframe.server.link;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.cluster.Version;
-import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;

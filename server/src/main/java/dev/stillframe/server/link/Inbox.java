@@ -5,7 +5,7 @@ public interface Inbox {
     /**
      * The array is only lent.
      *
-     * @throws dev.stillframe.core.wire.MalformedException to close the link
+     * @throws dev.stillframe.core.base.wire.MalformedException to close the link
      */
     void receive(int node, byte[] batch, int length);
 

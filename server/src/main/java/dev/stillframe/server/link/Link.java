@@ -1,7 +1,7 @@
 package dev.stillframe.server.link;
 
-import dev.stillframe.core.wire.MalformedException;
-import dev.stillframe.core.wire.Sha256;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.base.wire.Sha256;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

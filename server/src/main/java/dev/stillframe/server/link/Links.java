@@ -4,7 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.Roster;
-import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
 import io.netty.channel.Channel;

@@ -2,9 +2,9 @@ package dev.stillframe.server.routes;
 
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.site.OriginGuard;

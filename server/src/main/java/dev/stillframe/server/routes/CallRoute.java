@@ -1,14 +1,14 @@
 package dev.stillframe.server.routes;
 
 import dev.stillframe.cluster.ClientKey;
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.call.Consistency;
-import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.call.Response;
-import dev.stillframe.core.catalog.Catalog;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;

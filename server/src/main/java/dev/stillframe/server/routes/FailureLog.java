@@ -1,8 +1,8 @@
 package dev.stillframe.server.routes;
 
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.call.Request;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

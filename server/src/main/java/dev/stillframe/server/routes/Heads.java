@@ -1,6 +1,6 @@
 package dev.stillframe.server.routes;
 
-import dev.stillframe.core.call.Code;
+import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Route;
 import io.netty.handler.codec.http.HttpMethod;

@@ -2,8 +2,8 @@ package dev.stillframe.server.routes;
 
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
-import dev.stillframe.core.call.Json;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.server.http.Reply;
 
 /** The body of {@code /v1/nodes}, from which clients learn where to send their calls. */

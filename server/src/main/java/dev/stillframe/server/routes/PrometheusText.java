@@ -1,8 +1,8 @@
 package dev.stillframe.server.routes;
 
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.cluster.Version;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.Status;
+import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.lane.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;

@@ -1,11 +1,11 @@
 package dev.stillframe.server.routes;
 
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.metrics.Counter;
 import dev.stillframe.core.replica.Footing;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.replica.ShardFigures;
 import dev.stillframe.core.replica.Status;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.server.lane.CallStats;
 import java.util.EnumMap;
 import java.util.List;

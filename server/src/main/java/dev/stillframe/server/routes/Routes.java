@@ -4,7 +4,7 @@ import static dev.stillframe.server.routes.Heads.get;
 import static dev.stillframe.server.routes.Heads.post;
 
 import dev.stillframe.cluster.ClientKey;
-import dev.stillframe.core.call.Code;
+import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;

@@ -1,7 +1,7 @@
 package dev.stillframe.server.routes;
 
-import dev.stillframe.core.catalog.Catalog;
-import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.group.catalog.Catalog;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;

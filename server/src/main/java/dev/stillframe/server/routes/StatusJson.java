@@ -2,11 +2,11 @@ package dev.stillframe.server.routes;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.cluster.Version;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.ShardFigures;
 import dev.stillframe.core.replica.Status;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.server.http.Reply;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.stillframe.server.routes;
 
 import dev.stillframe.cluster.ClientKey;
-import dev.stillframe.core.call.Code;
+import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;

@@ -2,7 +2,7 @@ package dev.stillframe.server.site;
 
 import com.sun.net.httpserver.Headers;
 import dev.stillframe.cluster.ClusterConfig;
-import dev.stillframe.core.call.Code;
+import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.http.Reply;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,6 +1,6 @@
 package dev.stillframe.server.site;
 
-import dev.stillframe.core.call.Code;
+import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.http.Reply;
 import java.io.IOException;
 import java.io.InputStream;

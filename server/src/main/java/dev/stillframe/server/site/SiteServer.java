@@ -5,7 +5,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
-import dev.stillframe.core.call.Code;
+import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.http.Reply;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.FreePorts;
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.wire.HeapBytes;
+import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.net.Polling;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.stillframe.cluster.FreePorts;
-import dev.stillframe.core.call.Answer;
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.call.Response;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.submit.Parsed;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.updates.submit.Parsed;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;

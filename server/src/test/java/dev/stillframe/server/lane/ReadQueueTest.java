@@ -2,7 +2,7 @@ package dev.stillframe.server.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.call.Request;
+import dev.stillframe.core.runtime.call.Request;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -2,7 +2,7 @@ package dev.stillframe.server.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;

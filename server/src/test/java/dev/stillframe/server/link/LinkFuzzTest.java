@@ -3,8 +3,8 @@ package dev.stillframe.server.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.wire.MalformedException;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

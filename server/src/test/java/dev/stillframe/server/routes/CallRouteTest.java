@@ -3,10 +3,10 @@ package dev.stillframe.server.routes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.ClientKey;
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.call.Response;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -2,9 +2,9 @@ package dev.stillframe.server.routes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.call.Request;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,6 @@
 package dev.stillframe.simulator.run;
 
-import dev.stillframe.core.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.history.Call;
 import dev.stillframe.history.Operation;
 import dev.stillframe.history.Reply;

@@ -1,7 +1,7 @@
 package dev.stillframe.simulator.run;
 
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.host.MemoryDisk;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.stillframe.simulator.run;
 
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Network;

@@ -2,9 +2,9 @@ package dev.stillframe.simulator.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.replica.Status;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.history.Block;
 import dev.stillframe.history.check.Rule;
 import dev.stillframe.history.check.Violation;

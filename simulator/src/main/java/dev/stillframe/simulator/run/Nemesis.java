@@ -1,6 +1,6 @@
 package dev.stillframe.simulator.run;
 
-import dev.stillframe.core.submit.Command;
+import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.history.Span;
 import dev.stillframe.simulator.LinkFault;

@@ -1,9 +1,9 @@
 package dev.stillframe.simulator.run;
 
-import dev.stillframe.core.call.Answer;
-import dev.stillframe.core.cluster.NextEpoch;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.submit.Command;
+import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.history.Json;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;

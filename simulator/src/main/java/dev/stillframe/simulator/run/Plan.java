@@ -1,9 +1,9 @@
 package dev.stillframe.simulator.run;
 
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.ReaderChoice;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.ReaderChoice;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;

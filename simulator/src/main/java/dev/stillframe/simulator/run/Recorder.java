@@ -1,10 +1,10 @@
 package dev.stillframe.simulator.run;
 
-import dev.stillframe.core.call.Answer;
-import dev.stillframe.core.call.Consistency;
-import dev.stillframe.core.call.Failure;
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.call.Response;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.history.Call;
 import dev.stillframe.history.Json;
 import dev.stillframe.history.Operation;

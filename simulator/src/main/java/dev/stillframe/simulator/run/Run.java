@@ -1,9 +1,9 @@
 package dev.stillframe.simulator.run;
 
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.history.History;
 import dev.stillframe.history.Operation;

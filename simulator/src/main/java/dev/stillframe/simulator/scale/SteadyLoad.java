@@ -1,10 +1,10 @@
 package dev.stillframe.simulator.scale;
 
 import dev.stillframe.core.app.ApplicationJar;
-import dev.stillframe.core.call.Answer;
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.examples.probe.Probe;
 import dev.stillframe.history.Json;
 import dev.stillframe.history.Reply;

@@ -31,7 +31,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A moved call's groups are left out of the answer",
-                            "chain/Moves.java",
+                            "reads/chain/Moves.java",
                             "chain.groups.heights().addAll(conclusion.heights());",
                             ""),
                     "MovedCallsTest",
@@ -39,7 +39,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A new group with no applications denies a service",
-                            "catalog/Catalog.java",
+                            "group/catalog/Catalog.java",
                             "&& !founded &&",
                             "&& founded &&"),
                     "GrowingTest",
@@ -47,7 +47,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A message takes over the trial of another",
-                            "propose/InboxJob.java",
+                            "updates/propose/InboxJob.java",
                             "trial == null || triedSequence != message.sequence()",
                             "trial == null"),
                     "DiscardedMessagesTest",
@@ -55,7 +55,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A resharding lets updates in while it is frozen",
-                            "propose/CallJob.java",
+                            "updates/propose/CallJob.java",
                             "reshard.holds(request.service())",
                             "reshard.holds(\"\")"),
                     "ReshardTest",
@@ -63,7 +63,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A resharding leaves idempotency keys with the old shard",
-                            "reshard/Sorter.java",
+                            "across/reshard/Sorter.java",
                             "share(row, keys);",
                             ""),
                     "ReshardTest",
@@ -71,7 +71,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A resharding does not wait for messages on their way",
-                            "reshard/Coordinator.java",
+                            "across/reshard/Coordinator.java",
                             "boolean quiet = sent ==",
                             "boolean quiet = sent >="),
                     "ReshardTest",
@@ -79,7 +79,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A resharding does not check a row's shard key",
-                            "reshard/Sorter.java",
+                            "across/reshard/Sorter.java",
                             "return fits ?",
                             "return hash.isPresent() ?"),
                     "ReshardTest",
@@ -87,7 +87,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A resharding's timer runs in the old shard",
-                            "propose/InboxJob.java",
+                            "updates/propose/InboxJob.java",
                             "return owner == addressed ? null : owner;",
                             "return null;"),
                     "ReshardTest",
@@ -95,7 +95,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A resharding is seen in part by a call with no key",
-                            "chain/Question.java",
+                            "reads/chain/Question.java",
                             "? callee.siblingFor(read, value) : null;",
                             "? callee.siblingFor(read, value) : callee.placement().shardsOf(callee.service()).get(shard.charAt(shard.length() - 1) % 2);"),
                     "ReshardTest",
@@ -103,20 +103,23 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A replica with no vote counts toward a majority",
-                            "consensus/Quorum.java",
+                            "group/consensus/Quorum.java",
                             "if (replica >= replicas)",
                             "if (replica < 0)"),
                     "ResizingTest",
                     "replicasThatDoNotVoteYetMakeNoMajority"),
             new Case(
                     new PlantedBug(
-                            "The only voter trusts its disk", "consensus/Campaign.java", "&& !mayBeOutdated()", ""),
+                            "The only voter trusts its disk",
+                            "group/consensus/Campaign.java",
+                            "&& !mayBeOutdated()",
+                            ""),
                     "ResizingTest",
                     "anOldDiskThatHearsOfHavingTheOnlyVoteAsksTheOthers"),
             new Case(
                     new PlantedBug(
                             "A disk that forgot leading alone is trusted",
-                            "consensus/Raft.java",
+                            "group/consensus/Raft.java",
                             "knownVoting > 1 &&",
                             "knownVoting < 0 &&"),
                     "ResizingTest",
@@ -124,7 +127,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "An epoch is settled as soon as the leader has it",
-                            "consensus/Leadership.java",
+                            "group/consensus/Leadership.java",
                             "member.commitIndex >= markIndex && !waived",
                             "!waived"),
                     "ResizingTest",
@@ -132,7 +135,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "Two votes come or go in one epoch",
-                            "cluster/NextEpoch.java",
+                            "base/cluster/NextEpoch.java",
                             "next.voting += Integer.signum(wanted - now.voting());",
                             "next.voting = wanted;"),
                     "ResizingTest",
@@ -140,7 +143,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A reader keeps the lead",
-                            "consensus/Handover.java",
+                            "group/consensus/Handover.java",
                             "boolean suits = member.isReader(member.self)",
                             "boolean suits = member.self < 0"),
                     "ResizingTest",
@@ -148,19 +151,20 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A moved shard's ids start again",
-                            "move/Arrivals.java",
+                            "across/move/Arrivals.java",
                             "edit.raiseIds(parcel.ids());",
                             ""),
                     "ShardMoveTest",
                     "keysIdsTimersAndFailedMessagesGoWithIt"),
             new Case(
-                    new PlantedBug("A move leaves timers behind", "move/ShardRows.java", "StateKeys.Space.TIMERS,", ""),
+                    new PlantedBug(
+                            "A move leaves timers behind", "across/move/ShardRows.java", "StateKeys.Space.TIMERS,", ""),
                     "ShardMoveTest",
                     "keysIdsTimersAndFailedMessagesGoWithIt"),
             new Case(
                     new PlantedBug(
                             "A copy goes on though its changes are lost",
-                            "move/Copy.java",
+                            "across/move/Copy.java",
                             "long height = from.isAtStart() ?",
                             "long height = from.next() != null ?"),
                     "ShardMoveTest",
@@ -168,7 +172,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "No other group hears of a move",
-                            "move/Forwarding.java",
+                            "across/move/Forwarding.java",
                             "tell(group, true); repeatAt",
                             "repeatAt"),
                     "ShardMoveTest",
@@ -176,7 +180,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "The last rows of a table are not read again",
-                            "propose/Reread.java",
+                            "updates/propose/Reread.java",
                             "rows -> !rows.isEmpty(),",
                             "rows -> rows.size() == PAGE_ROWS,"),
                     "StoredDataTest",
@@ -192,7 +196,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A deployment does not read messages again",
-                            "propose/Reread.java",
+                            "updates/propose/Reread.java",
                             "if (next.program().mayRefuseMessagesOf(this.deployed))",
                             "if (next == null)"),
                     "StoredDataTest",
@@ -208,7 +212,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A row that was unreadable before keeps out a fix",
-                            "propose/Reread.java",
+                            "updates/propose/Reread.java",
                             "old == null || whyUnreadable(stored, old) == null",
                             "reason != null"),
                     "StoredDataTest",
@@ -216,7 +220,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A removed table forgets its key's constants",
-                            "catalog/LeftKeys.java",
+                            "group/catalog/LeftKeys.java",
                             "state.put(key, row.toBytes());",
                             ""),
                     "StoredDataTest",
@@ -224,7 +228,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A failed message is not kept",
-                            "message/FailedMessages.java",
+                            "across/message/FailedMessages.java",
                             "state.put(failed.key(), row);",
                             ""),
                     "FailedMessagesTest",
@@ -232,7 +236,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A retried message is still kept",
-                            "message/FailedMessages.java",
+                            "across/message/FailedMessages.java",
                             "state.delete(failed.key());",
                             ""),
                     "FailedMessagesTest",
@@ -240,7 +244,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A failure past the bound is dropped",
-                            "message/FailedMessages.java",
+                            "across/message/FailedMessages.java",
                             "return rejected;",
                             "return true;"),
                     "FailedMessagesTest",
@@ -248,7 +252,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A full group looks no further than its window",
-                            "message/Courier.java",
+                            "across/message/Courier.java",
                             "if (stalled.wantedAfter() > 0)",
                             "if (stalled.wantedAfter() < 0)"),
                     "FailedMessagesTest",
@@ -256,7 +260,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A full group fails messages that are in nobody's way",
-                            "propose/InboxJob.java",
+                            "updates/propose/InboxJob.java",
                             "if (inTheWay)",
                             "if (inTheWay || true)"),
                     "FailedMessagesTest",
@@ -264,7 +268,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A cancelled timer stays",
-                            "message/Timer.java",
+                            "across/message/Timer.java",
                             "state.delete(key(shard, new Decoder(due).varint(), id));",
                             ""),
                     "DelayedMessagesTest",
@@ -272,7 +276,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A timer fires early with another",
-                            "propose/TimerJob.java",
+                            "updates/propose/TimerJob.java",
                             "shard, cut.stamp(), MOST_PER_SHARD",
                             "shard, cut.stamp() + 100_000, MOST_PER_SHARD"),
                     "DelayedMessagesTest",

@@ -2,9 +2,9 @@ package dev.stillframe.simulator.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

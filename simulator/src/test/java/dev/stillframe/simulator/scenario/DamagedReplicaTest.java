@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.replica.Status;
-import dev.stillframe.core.state.Snapshot;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.lang.reflect.Field;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.Machine;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

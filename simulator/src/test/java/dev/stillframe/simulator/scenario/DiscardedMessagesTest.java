@@ -3,8 +3,8 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.cluster.NextEpoch;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import java.util.Set;

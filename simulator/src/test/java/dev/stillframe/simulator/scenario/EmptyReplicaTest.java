@@ -3,9 +3,9 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.call.Consistency;
-import dev.stillframe.core.host.MemoryDisk;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.host.MemoryDisk;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;

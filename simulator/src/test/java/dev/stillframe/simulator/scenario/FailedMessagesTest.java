@@ -3,11 +3,11 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.message.Triage;
-import dev.stillframe.core.submit.Command;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
 import org.junit.jupiter.api.Test;
 

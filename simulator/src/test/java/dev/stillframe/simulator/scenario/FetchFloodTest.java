@@ -3,12 +3,12 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.fetch.Fetch;
-import dev.stillframe.core.ledger.Range;
-import dev.stillframe.core.link.Tag;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.reads.fetch.Fetch;
 import dev.stillframe.core.replica.Replica;
-import dev.stillframe.core.wire.Encoder;
+import dev.stillframe.core.runtime.link.Tag;
+import dev.stillframe.core.runtime.metrics.Counter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

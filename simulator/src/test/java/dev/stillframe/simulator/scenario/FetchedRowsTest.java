@@ -3,10 +3,10 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.call.Consistency;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.call.Answer;
-import dev.stillframe.core.call.Response;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.submit.Command;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.updates.submit.Command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -3,8 +3,8 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Memory;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.simulator.scenario.Stage.Reply;
 import java.util.List;
 import java.util.stream.IntStream;

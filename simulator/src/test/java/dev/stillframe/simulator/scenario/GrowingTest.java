@@ -3,10 +3,10 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.call.Consistency;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.NextEpoch;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.List;

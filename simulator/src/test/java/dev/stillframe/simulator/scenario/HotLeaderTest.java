@@ -3,9 +3,9 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.call.Consistency;
-import dev.stillframe.core.link.Tag;
-import dev.stillframe.core.wire.Decoder;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
 import java.util.ArrayList;

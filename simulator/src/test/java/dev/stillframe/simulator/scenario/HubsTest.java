@@ -3,12 +3,12 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.ApplicationJar;
-import dev.stillframe.core.call.Answer;
-import dev.stillframe.core.call.Request;
-import dev.stillframe.core.call.Response;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Topology;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.examples.probe.Probe;
 import dev.stillframe.history.Json;
 import dev.stillframe.history.Reply;

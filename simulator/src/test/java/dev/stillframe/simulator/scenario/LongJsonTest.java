@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.cluster.Limits;
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.simulator.scenario.Stage.Reply;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,8 +3,8 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.cluster.Topology;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Network;
 import java.util.Set;

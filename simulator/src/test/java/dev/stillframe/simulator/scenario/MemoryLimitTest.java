@@ -3,9 +3,9 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.cluster.Limit;
-import dev.stillframe.core.cluster.Limits;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
 import java.util.List;

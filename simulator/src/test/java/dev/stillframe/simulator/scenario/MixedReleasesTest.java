@@ -3,7 +3,7 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.catalog.Release;
+import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.simulator.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.call.Consistency;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.metrics.Counter;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

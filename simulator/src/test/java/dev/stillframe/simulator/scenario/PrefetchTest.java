@@ -3,8 +3,8 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.call.Consistency;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.metrics.Counter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -3,7 +3,7 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.call.Code;
-import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

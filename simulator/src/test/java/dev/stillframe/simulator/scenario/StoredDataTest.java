@@ -3,7 +3,7 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.call.Failure;
+import dev.stillframe.core.runtime.call.Failure;
 import org.junit.jupiter.api.Test;
 
 /** A deployment is judged by all that earlier versions have stored, in every group. */

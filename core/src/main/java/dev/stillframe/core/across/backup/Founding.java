@@ -1,0 +1,48 @@
+package dev.stillframe.core.across.backup;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.checkpoint.Checkpoint;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.StateKeys.Space;
+import dev.stillframe.core.group.ledger.Tally;
+import dev.stillframe.core.group.state.Draft;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.Snapshot;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The first state of a group that joins a running cluster: the applications that the others run, and no shard. */
+public final class Founding {
+    private Founding() {}
+
+    /** What another group's block has to give it. */
+    public static byte[] of(AppliedBlock block) {
+        Encoder out = new Encoder();
+        block.header().write(out);
+        return out.list(
+                        sharedRows(block.state()),
+                        (row, to) -> to.bytes(row.key()).bytes(row.value()))
+                .toBytes();
+    }
+
+    /** It is stamped as that block was, so the new group's clock starts from the cluster's. */
+    public static Checkpoint checkpointOf(byte[] founding) {
+        Decoder in = new Decoder(founding);
+        Header source = Header.read(in);
+        Draft draft = Snapshot.EMPTY.edit();
+        in.list(row -> new Entry(row.bytes(), row.bytes())).forEach(row -> draft.put(row.key(), row.value()));
+        Snapshot state = draft.commit();
+        var tally = new Tally(source.tally().wallMicros(), 0, 0, 0);
+        return Restoration.opening(source, 1, source.stamp(), tally, state);
+    }
+
+    private static List<Entry> sharedRows(Rows state) {
+        return Stream.of(Space.DEPLOYMENT, Space.JARS, Space.PAST_RELEASES)
+                .flatMap(space -> StateKeys.under(state, space.key().toBytes(), Integer.MAX_VALUE).stream())
+                .toList();
+    }
+}

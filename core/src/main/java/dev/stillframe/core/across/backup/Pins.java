@@ -1,0 +1,165 @@
+package dev.stillframe.core.across.backup;
+
+import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.checkpoint.Checkpoint;
+import dev.stillframe.core.group.checkpoint.CheckpointFile;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.frame.Frames;
+import dev.stillframe.core.runtime.frame.Verdict;
+import dev.stillframe.core.runtime.node.Node;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that a backup is copying from this replica. Nothing else outlives the window of snapshots, so there is one
+ * pin at a time, and it goes when its reader falls silent or it has come to cost too much memory.
+ */
+public final class Pins {
+    private static final long SEAL_PATIENCE_MICROS = 3_000_000;
+    private static final long SILENCE_MICROS = 10_000_000;
+    private static final int HEAP_PERCENT = 20;
+
+    private static final class Pin {
+        final long frame;
+        final Consumer<Response> pinned;
+
+        @Nullable
+        Checkpoint checkpoint;
+
+        long expiresAt;
+        long countedHeight;
+        long displacedBytes;
+        boolean encoding;
+
+        Pin(long frame, Consumer<Response> pinned, long expiresAt) {
+            this.frame = frame;
+            this.pinned = pinned;
+            this.expiresAt = expiresAt;
+        }
+    }
+
+    private final Node node;
+    private final Ledger ledger;
+    private final Frames frames;
+    private final BooleanSupplier serving;
+    private @Nullable Pin pin;
+
+    public Pins(Node node, Ledger ledger, Frames frames, BooleanSupplier serving) {
+        this.node = node;
+        this.ledger = ledger;
+        this.frames = frames;
+        this.serving = serving;
+    }
+
+    /** Pins a frame as soon as it is sealed, and answers with its height, digest and number of parts. */
+    public void pin(long frame, Consumer<Response> done) {
+        node.timers().refresh();
+        if (pin != null) {
+            done.accept(new Failure(Code.OVERLOADED, "another backup is being copied from this node"));
+        } else {
+            pin = new Pin(frame, done, node.now() + SEAL_PATIENCE_MICROS);
+        }
+    }
+
+    /** Encodes a part of the pinned state's {@link CheckpointFile}. Asking for the last one lets go of the state. */
+    public void part(long frame, int index, Consumer<byte[]> done, Consumer<Failure> refused) {
+        node.timers().refresh();
+        Pin held = pin;
+        Checkpoint checkpoint = held == null || held.frame != frame ? null : held.checkpoint;
+        if (held == null || checkpoint == null) {
+            refused.accept(new Failure(
+                    Code.NOT_FOUND,
+                    "that frame is not pinned. A pin goes after " + SILENCE_MICROS / 1_000_000
+                            + " s of silence, or once " + (mostBytes() >> 20) + " MiB has been overwritten"));
+        } else if (held.encoding || index >= CheckpointFile.parts(checkpoint)) {
+            refused.accept(new Failure(Code.BAD_REQUEST, "ask for one part at a time, and for none past the last"));
+        } else {
+            held.encoding = true;
+            held.expiresAt = node.now() + SILENCE_MICROS;
+            pin = index + 1 == CheckpointFile.parts(checkpoint) ? null : held;
+            node.host()
+                    .bulkWorker()
+                    .submit(
+                            () -> CheckpointFile.writePart(checkpoint, index, new Encoder())
+                                    .toBytes(),
+                            part -> {
+                                held.encoding = false;
+                                done.accept(part);
+                            });
+        }
+    }
+
+    public void turn() {
+        Pin held = pin;
+        node.memory().holds(Memory.Holder.BACKUP, held == null ? 0 : held.displacedBytes);
+        if (held == null) {
+            return;
+        }
+        boolean expired = node.timers().isDue(held.expiresAt);
+        if (held.checkpoint != null) {
+            pin = expired || costsTooMuch(held, held.checkpoint) ? null : held;
+        } else if (expired || ledger.hasSealed(held.frame)) {
+            takeIfInOrder(held, expired);
+        }
+    }
+
+    /** A backup is a read of every group, and must not show an update without one that was acknowledged before it. */
+    private void takeIfInOrder(Pin wanted, boolean expired) {
+        Heights all = new Heights(0);
+        node.topology().groupNumbers().forEach(group -> all.add(group, 0));
+        Verdict verdict = frames.orders(wanted.frame, all);
+        if (verdict == Verdict.STAND || !ledger.hasSealed(wanted.frame)) {
+            take(wanted);
+        } else if (verdict == Verdict.WAIT && !expired) {
+            frames.seek(wanted.frame, all);
+        } else {
+            pin = null;
+            wanted.pinned.accept(new Failure(
+                    Code.UNAVAILABLE,
+                    "some groups did not hear each other at that frame, so the order of their updates is unknown"));
+        }
+    }
+
+    private void take(Pin wanted) {
+        AppliedBlock block = serving.getAsBoolean() ? ledger.atFrame(wanted.frame) : null;
+        if (block == null) {
+            pin = null;
+            wanted.pinned.accept(new Failure(Code.UNAVAILABLE, "it has not sealed that frame, or no longer holds it"));
+            return;
+        }
+        wanted.checkpoint = block.checkpoint();
+        wanted.countedHeight = block.height();
+        wanted.expiresAt = node.now() + SILENCE_MICROS;
+        String json = "{\"height\":" + block.height() + ",\"digest\":\""
+                + HexFormat.of().formatHex(block.digest()) + "\",\"parts\":" + CheckpointFile.parts(wanted.checkpoint)
+                + "}";
+        wanted.pinned.accept(new Answer(json.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    /** A pin keeps whatever has been overwritten since, which is never more than the pinned state itself. */
+    private boolean costsTooMuch(Pin held, Checkpoint checkpoint) {
+        long whole = checkpoint.state().bytes();
+        while (held.displacedBytes < whole
+                && held.countedHeight < ledger.certified().height()) {
+            AppliedBlock next = ledger.atHeight(++held.countedHeight);
+            held.displacedBytes += next == null ? whole : next.copiedBytes();
+        }
+        held.displacedBytes = Math.min(held.displacedBytes, whole);
+        return held.displacedBytes > mostBytes();
+    }
+
+    private long mostBytes() {
+        return Math.min(
+                node.settings().heapBytes() / 100 * HEAP_PERCENT, node.memory().largeBytes());
+    }
+}

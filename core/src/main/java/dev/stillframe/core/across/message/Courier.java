@@ -1,0 +1,219 @@
+package dev.stillframe.core.across.message;
+
+import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's sending of its group's messages, for one term. It sends each again until the receiver has it, and keeps
+ * those for a removed service until that is back or dropped.
+ */
+public final class Courier {
+    private static final int WINDOW_MESSAGES = 1024;
+    private static final int SEND_BYTES = 1 << 20;
+    private static final long RESEND_MICROS = 200_000;
+    private static final long SILENT_MICROS = 1_500_000;
+
+    /** A channel with messages that may not have arrived. */
+    private static final class Progress {
+        long posted;
+        int group;
+        long delivered;
+        long sent;
+        long leaderTerm;
+        long resendAt;
+        long checkedHeight;
+
+        /** Why the receiver cannot handle the next message, if it has said. Only that one is then sent again. */
+        @Nullable
+        String cause;
+
+        long heardAt;
+
+        Progress(long now) {
+            heardAt = now;
+        }
+    }
+
+    private final Node node;
+    private final Ledger ledger;
+    private final Leaders leaders;
+    private final Map<Channel, Progress> busy = new LinkedHashMap<>();
+    private final Map<Channel, Delivered> prunable = new LinkedHashMap<>();
+    private Homes homes = Homes.NONE;
+
+    public Courier(Node node, Ledger ledger, Leaders leaders) {
+        this.node = node;
+        this.ledger = ledger;
+        this.leaders = leaders;
+        rearranged();
+    }
+
+    /** Finds its channels anew, and where they lead, since a shard has moved. */
+    public void rearranged() {
+        Rows state = ledger.tip().state();
+        homes = Homes.of(committed());
+        Map<Channel, Progress> before = new HashMap<>(busy);
+        busy.clear();
+        for (Channel channel : Channel.all(state)) {
+            Channel.Backlog backlog = channel.backlog(state);
+            if (backlog.count() > 0 && !Move.isPaused(state, channel.from())) {
+                Progress progress = before.getOrDefault(channel, new Progress(node.now()));
+                progress.posted = backlog.sent();
+                if (progress.group != homes.groupOf(channel.to(), backlog.group())) {
+                    progress.cause = null;
+                    progress.sent = progress.delivered;
+                    progress.checkedHeight = 0;
+                }
+                busy.put(channel, progress);
+            }
+        }
+    }
+
+    /** Hears that a block, not yet certified, has a channel's messages up to a number. */
+    public void posted(Channel channel, long sequence) {
+        busy.computeIfAbsent(channel, _ -> new Progress(node.now())).posted = sequence;
+    }
+
+    public void receive(Delivered delivered) {
+        Progress progress = busy.get(delivered.channel());
+        if (progress == null || delivered.sequence() <= progress.delivered) {
+            return;
+        }
+        progress.delivered = Math.min(delivered.sequence(), progress.posted);
+        progress.resendAt = node.now() + RESEND_MICROS;
+        progress.checkedHeight = 0;
+        progress.cause = null;
+        progress.heardAt = node.now();
+        prunable.put(delivered.channel(), new Delivered(delivered.channel(), progress.delivered, delivered.stamp()));
+    }
+
+    public void receive(Stalled stalled) {
+        Progress progress = busy.get(stalled.channel());
+        if (progress == null || stalled.sequence() <= progress.delivered) {
+            return;
+        }
+        progress.cause = stalled.cause();
+        progress.heardAt = node.now();
+        if (stalled.wantedAfter() > 0) {
+            send(stalled.channel(), progress.group, stalled.wantedAfter(), stalled.wantedAfter() + WINDOW_MESSAGES);
+        }
+    }
+
+    /**
+     * Hands over what the block with a stamp may forget: only what was handled by then. Otherwise a frame could find a
+     * message at neither end, and a backup of that frame would lose it.
+     */
+    public void drainPrunable(long stamp, BiConsumer<Channel, Long> prune) {
+        prunable.values().removeIf(delivered -> {
+            if (delivered.stamp() <= stamp) {
+                prune.accept(delivered.channel(), delivered.sequence());
+            }
+            return delivered.stamp() <= stamp;
+        });
+    }
+
+    public void turn() {
+        if (!busy.isEmpty()) {
+            busy.values().removeIf(progress -> progress.delivered >= progress.posted);
+            busy.forEach(this::advance);
+        }
+    }
+
+    public int busyChannels() {
+        return busy.size();
+    }
+
+    /** The channels whose certified messages are not known to have been handled. */
+    public List<WaitingQueue> queues() {
+        Rows state = committed();
+        List<WaitingQueue> queues = new ArrayList<>();
+        busy.forEach((channel, progress) -> {
+            Channel.Backlog backlog = channel.backlog(state);
+            for (Entry row : channel.outgoing(state, progress.delivered, backlog.sent(), 0)) {
+                Message first = Message.read(new Decoder(row.value()));
+                queues.add(new WaitingQueue(
+                        channel,
+                        backlog.sent() - first.sequence() + 1,
+                        first.letter().method(),
+                        ledger.certified().stamp() - first.stamp(),
+                        causeOf(channel, progress)));
+            }
+        });
+        return queues;
+    }
+
+    private Rows committed() {
+        return ledger.certified().state();
+    }
+
+    private String causeOf(Channel channel, Progress progress) {
+        Leftovers.Service removed = Leftovers.of(committed()).serviceOf(channel.to());
+        if (removed != null && !removed.dropped()) {
+            return "it keeps messages to the removed service " + removed.name()
+                    + ", until a version has it again or `stillframe drop " + removed.name() + "`";
+        }
+        if (node.now() - progress.heardAt > SILENT_MICROS) {
+            return Topology.groupName(progress.group) + " does not answer";
+        }
+        return Objects.requireNonNullElse(progress.cause, "its receiver is working through them");
+    }
+
+    private void advance(Channel channel, Progress progress) {
+        boolean unanswered = progress.sent > progress.delivered;
+        if (unanswered
+                && (leaders.term(progress.group) != progress.leaderTerm
+                        || node.timers().isDue(progress.resendAt))) {
+            progress.sent = progress.delivered;
+        } else if (progress.sent >= progress.posted
+                || progress.checkedHeight == ledger.certified().height()) {
+            return;
+        }
+        Rows state = committed();
+        Channel.Backlog backlog = channel.backlog(state);
+        progress.checkedHeight = ledger.certified().height();
+        progress.group = homes.groupOf(channel.to(), backlog.group());
+        progress.delivered = Math.max(progress.delivered, backlog.pruned());
+        progress.sent = Math.max(progress.sent, progress.delivered);
+        long upTo = progress.delivered + (progress.cause == null ? WINDOW_MESSAGES : 1);
+        int count = send(channel, progress.group, progress.sent, upTo);
+        if (count > 0 && progress.sent == progress.delivered) {
+            progress.resendAt = node.now() + RESEND_MICROS;
+            progress.leaderTerm = leaders.term(progress.group);
+            node.timers().wakeAt(progress.resendAt);
+        }
+        progress.sent += count;
+    }
+
+    /** Sends a batch of the certified messages after one number and up to another, and returns how many. */
+    private int send(Channel channel, int group, long after, long upTo) {
+        Rows state = committed();
+        Leftovers.Service removed = Leftovers.of(state).serviceOf(channel.to());
+        if (removed != null && !removed.dropped()) {
+            return 0;
+        }
+        long sent = channel.backlog(state).sent();
+        List<Entry> rows = channel.outgoing(state, after, Math.min(sent, upTo), SEND_BYTES);
+        if (!rows.isEmpty()) {
+            node.send(
+                    leaders.node(group),
+                    new Deliver(rows.stream().map(Entry::value).toList(), sent, removed != null));
+        }
+        return rows.size();
+    }
+}

@@ -1,0 +1,29 @@
+package dev.stillframe.core.across.message;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.link.LinkMessage;
+import dev.stillframe.core.runtime.link.Tag;
+import java.util.List;
+
+/**
+ * Certified messages of one channel, for the receiver's leader. Each is an encoded {@link Message}.
+ *
+ * @param sent the number of the channel's last message
+ * @param dropped whether their service has been dropped since they were sent
+ */
+public record Deliver(List<byte[]> messages, long sent, boolean dropped) implements LinkMessage {
+    public static Deliver read(Decoder in) {
+        return new Deliver(in.list(Decoder::bytes), in.varint(), in.bool());
+    }
+
+    @Override
+    public Tag tag() {
+        return Tag.DELIVER;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.list(messages, (message, to) -> to.bytes(message)).varint(sent).bool(dropped);
+    }
+}

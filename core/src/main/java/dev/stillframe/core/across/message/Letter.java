@@ -1,0 +1,60 @@
+package dev.stillframe.core.across.message;
+
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.call.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a message says.
+ *
+ * @param sender the plain name of the sending service
+ * @param argument the handler's argument, or a callback's context
+ * @param callback the sender's method that wants the outcome, if any
+ * @param context what that method is given beside the outcome
+ * @param reply the outcome, if this message calls a callback
+ */
+public record Letter(
+        String sender,
+        String method,
+        byte[] argument,
+        @Nullable String callback,
+        byte[] context,
+        @Nullable Result reply) {
+    static Letter read(Decoder in) {
+        return new Letter(
+                in.string(),
+                in.string(),
+                in.bytes(),
+                in.optionalString(),
+                in.bytes(),
+                in.bool() ? Result.read(in) : null);
+    }
+
+    void write(Encoder out) {
+        out.string(sender)
+                .string(method)
+                .bytes(argument)
+                .optionalString(callback)
+                .bytes(context)
+                .bool(reply != null);
+        if (reply != null) {
+            Result.write(reply, out);
+        }
+    }
+
+    /** What its method must be. */
+    public ServiceMethod.Kind kind() {
+        return reply == null ? ServiceMethod.Kind.UPDATE : ServiceMethod.Kind.CALLBACK;
+    }
+
+    /** The letter that takes an outcome back, or null if none was asked for. */
+    public @Nullable Letter answer(String service, Result outcome) {
+        return callback == null ? null : new Letter(service, callback, context, null, new byte[0], outcome);
+    }
+
+    public long bytes() {
+        return (long) argument.length + context.length;
+    }
+}

@@ -1,0 +1,146 @@
+package dev.stillframe.core.across.move;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.ledger.Changes;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One term's part as the target of moves. It reports its row, and takes the step that the source's answer allows. */
+final class Arrivals {
+
+    private final Node node;
+    private final Ledger ledger;
+    private final Leaders leaders;
+    private final Steps steps;
+
+    Arrivals(Node node, Ledger ledger, Leaders leaders, Steps steps) {
+        this.node = node;
+        this.ledger = ledger;
+        this.leaders = leaders;
+        this.steps = steps;
+    }
+
+    void report(Move move) {
+        if (move.phase() == Move.Phase.ARRIVING
+                && move.peer() < node.topology().groups()
+                && !node.topology().hasGroup(move.peer())) {
+            // It began with a late copy of an offer.
+            steps.from(move, 0, edit -> move.in(Move.Phase.PURGING).store(edit.state()));
+        }
+        Move fromHere =
+                new Move(move.shard(), move.id(), move.phase(), node.group(), move.epoch(), List.of(), move.bookmark());
+        Mover.tell(
+                node,
+                leaders,
+                move.peer(),
+                new MoveNote.Arrival(fromHere, ledger.certified().stamp()));
+    }
+
+    void receive(MoveNote.Offer offer) {
+        Move move = offer.move();
+        if (!runs(ledger.certified().state(), offer)) {
+            decline(move, "runs another version of an application: deploy again first");
+        } else if (Retirement.hasBegun(ledger.certified().state())) {
+            decline(move, "is being removed");
+        } else if (mayBegin(ledger.certified().state(), offer)) {
+            steps.take(move.shard(), move.bookmark().stamp(), edit -> {
+                if (runs(edit.state(), offer) && mayBegin(edit.state(), offer)) {
+                    move.store(edit.state());
+                }
+            });
+        }
+    }
+
+    void receive(MoveNote.Parcel parcel) {
+        Move move = find(parcel.shard(), parcel.id());
+        if (move == null
+                || move.phase() != Move.Phase.ARRIVING
+                || !move.bookmark().equals(parcel.from())) {
+            return;
+        }
+        if (!parcel.frozen()
+                && !Copy.hasRoom(
+                        node.settings(),
+                        ledger.certified().state(),
+                        parcel.changes().bytes())) {
+            decline(move, "has no room for it (" + node.limits().describe(Limit.STATE_HEAP_PERCENT) + ")");
+        } else {
+            steps.from(move, parcel.to().stamp(), edit -> unpack(move, parcel, edit));
+        }
+    }
+
+    void receive(MoveNote.Restart restart) {
+        Move move = find(restart.shard(), restart.id());
+        if (move != null
+                && move.phase() == Move.Phase.ARRIVING
+                && move.bookmark().equals(restart.lost())) {
+            steps.from(move, 0, edit -> move.in(Move.Phase.RESTARTING).store(edit.state()));
+        }
+    }
+
+    void receive(MoveNote.Gone gone) {
+        Move move = find(gone.shard(), gone.id());
+        if (move != null && move.phase() == Move.Phase.CLAIMED) {
+            steps.from(move, gone.stamp(), edit -> move.forget(edit.state()));
+        } else if (move != null && move.phase() == Move.Phase.ARRIVING) {
+            steps.from(move, 0, edit -> move.in(Move.Phase.PURGING).store(edit.state()));
+        }
+    }
+
+    private void unpack(Move move, MoveNote.Parcel parcel, Steps.Edit edit) {
+        for (Changes.Cursor row = parcel.changes().cursor(); row.next(); ) {
+            if (row.isDelete()) {
+                edit.state().delete(row.key());
+            } else if (ShardRows.isReceipt(row.key())) {
+                edit.adoptReceipts(move.shard(), new Entry(row.key(), row.value()), move.peer());
+            } else {
+                edit.state().put(row.key(), row.value());
+            }
+        }
+        move.at(parcel.last() ? Move.Phase.CLAIMED : Move.Phase.ARRIVING, parcel.to())
+                .store(edit.state());
+        if (parcel.last()) {
+            node.counters().increment(Counter.SHARDS_TAKEN_OVER);
+            edit.raiseIds(parcel.ids());
+            edit.place(Homes.of(edit.state()).with(move.shard(), new Homes.Home(node.group(), move.epoch())));
+        }
+    }
+
+    /** An offer may be a late copy, of a move that has long been done. */
+    private static boolean mayBegin(Rows state, MoveNote.Offer offer) {
+        Move move = offer.move();
+        return !Move.isBarred(state)
+                && Homes.of(state).resharded().equals(offer.deployment().homes().resharded())
+                && Move.find(state, move.shard()) == null
+                && !Retirement.hasBegun(state)
+                && Homes.of(state).epochOf(move.shard()) < move.epoch();
+    }
+
+    private static boolean runs(Rows state, MoveNote.Offer offer) {
+        return Deployment.of(state.get(Deployment.key()))
+                .releases()
+                .equals(offer.deployment().releases());
+    }
+
+    private @Nullable Move find(String shard, long id) {
+        Move move = Move.find(ledger.certified().state(), shard);
+        return move != null && move.id() == id ? move : null;
+    }
+
+    private void decline(Move move, String reason) {
+        Mover.tell(
+                node,
+                leaders,
+                move.peer(),
+                new MoveNote.Decline(move.shard(), move.id(), Topology.groupName(node.group()) + " " + reason));
+    }
+}

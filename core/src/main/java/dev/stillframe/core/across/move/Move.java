@@ -1,0 +1,139 @@
+package dev.stillframe.core.across.move;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's row about a shard that is leaving or arriving.
+ *
+ * @param id the stamp at which the source began it
+ * @param peer the other group
+ * @param epoch the shard's, once it has moved
+ * @param tables the prefixes of the shard's tables
+ */
+public record Move(String shard, long id, Phase phase, int peer, long epoch, List<Long> tables, Bookmark bookmark) {
+    private static final int FORMAT = 1;
+    private static final byte[] FIRST = StateKeys.Space.MOVES.key().toBytes();
+
+    /** Their order is part of the stored format. */
+    public enum Phase {
+        /** The source serves the shard, and copies it. */
+        LEAVING,
+
+        /** The source has given the shard up for good, and serves only reads of it. */
+        FROZEN,
+
+        /** The target takes parcels. */
+        ARRIVING,
+
+        /** The target deletes what it has taken, since the source can no longer tell what has changed. */
+        RESTARTING,
+
+        /** The target has every row, and serves only reads. */
+        CLAIMED,
+
+        /** Either deletes rows that are no longer its own. */
+        PURGING
+    }
+
+    public static @Nullable Move find(Rows state, String shard) {
+        byte[] row = state.get(key(shard));
+        return row == null ? null : read(new Decoder(row));
+    }
+
+    public static List<Move> all(Rows state) {
+        return StateKeys.under(state, FIRST, Integer.MAX_VALUE).stream()
+                .map(row -> read(new Decoder(row.value())))
+                .toList();
+    }
+
+    /** Whether nothing but the move may change this state's rows of a shard. */
+    public static boolean isPaused(Rows state, String shard) {
+        Move move = find(state, shard);
+        return move != null && move.phase != Phase.LEAVING;
+    }
+
+    /** Whether this state's rows of a shard are only some of them, which another group has whole. */
+    public static boolean isPartial(Rows state, String shard) {
+        Move move = find(state, shard);
+        return move != null && !move.isDeparture() && move.phase != Phase.CLAIMED;
+    }
+
+    /** Whether a resharding is under way, which no move may disturb. */
+    static boolean isBarred(Rows state) {
+        return state.get(StateKeys.Space.RESHARDS.key().toBytes()) != null;
+    }
+
+    static Move read(Decoder in) {
+        int format = in.u8();
+        if (format != FORMAT) {
+            throw new MalformedException("a move has format " + format + ", and this release reads " + FORMAT);
+        }
+        return new Move(
+                in.string(),
+                in.i64(),
+                in.oneOf(Phase.values()),
+                in.below(Topology.MOST_GROUPS),
+                in.varint(),
+                in.list(Decoder::i64),
+                Bookmark.read(in));
+    }
+
+    Encoder write(Encoder out) {
+        out.u8(FORMAT)
+                .string(shard)
+                .i64(id)
+                .varint(phase.ordinal())
+                .varint(peer)
+                .varint(epoch);
+        return bookmark.write(out.list(tables, (table, _) -> out.i64(table)));
+    }
+
+    /** Whether this is the source, and it has not let go yet. */
+    boolean isDeparture() {
+        return phase == Phase.LEAVING || phase == Phase.FROZEN;
+    }
+
+    Move in(Phase next) {
+        return at(next, bookmark);
+    }
+
+    Move at(Phase next, Bookmark reached) {
+        return new Move(shard, id, next, peer, epoch, tables, reached);
+    }
+
+    ShardRows rows() {
+        return new ShardRows(shard, tables);
+    }
+
+    void store(WritableRows state) {
+        state.put(key(shard), write(new Encoder()).toBytes());
+    }
+
+    void forget(WritableRows state) {
+        state.delete(key(shard));
+    }
+
+    public String describe() {
+        String group = Topology.groupName(peer);
+        return switch (phase) {
+            case LEAVING -> shard + " is being copied to " + group;
+            case FROZEN -> shard + " takes no updates until " + group + " has taken it over";
+            case ARRIVING, RESTARTING ->
+                shard + " is being copied from " + group + ": " + bookmark.rows() + " rows so far";
+            case CLAIMED -> shard + " takes no updates until " + group + " has let go of it";
+            case PURGING -> "its copy of " + shard + " is being deleted";
+        };
+    }
+
+    private static byte[] key(String shard) {
+        return StateKeys.Space.MOVES.key().string(shard).toBytes();
+    }
+}

@@ -1,0 +1,135 @@
+package dev.stillframe.core.across.move;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.Snapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Which rows of a group's state are one shard's: its tables, idempotency keys, queues, failed messages and timers. */
+public final class ShardRows {
+    /** Spaces whose keys go on with the shard's name. */
+    private static final List<StateKeys.Space> OWN_SPACES = List.of(
+            StateKeys.Space.KEYED_RECEIPTS,
+            StateKeys.Space.KEYED_BUNDLES,
+            StateKeys.Space.CHANNELS,
+            StateKeys.Space.OUTGOING,
+            StateKeys.Space.FAILED,
+            StateKeys.Space.FAILED_TOTALS,
+            StateKeys.Space.TIMERS,
+            StateKeys.Space.TIMER_IDS);
+
+    /** These name the sender first. There is only one for each pair of shards. */
+    private static final byte[] RECEIVED = StateKeys.Space.RECEIVED.key().toBytes();
+
+    private static final byte[] RECEIPTS = StateKeys.Space.KEYED_BUNDLES.key().toBytes();
+    private static final byte[] OLD_RECEIPTS =
+            StateKeys.Space.KEYED_RECEIPTS.key().toBytes();
+
+    private final String shard;
+
+    /** None is the start of another. */
+    private final NavigableSet<byte[]> prefixes = new TreeSet<>(Arrays::compareUnsigned);
+
+    /** Some rows, and the key from which to go on, or null if there are no more. */
+    public record Page(List<Entry> rows, byte @Nullable [] next) {}
+
+    ShardRows(String shard, List<Long> tables) {
+        this.shard = shard;
+        prefixes.add(RECEIVED);
+        OWN_SPACES.forEach(space -> prefixes.add(space.key().string(shard).toBytes()));
+        tables.forEach(table -> prefixes.add(new Encoder().i64(table).toBytes()));
+    }
+
+    /** Only these tables, and the idempotency keys of these shards. */
+    public ShardRows(List<Long> tables, List<String> shards) {
+        this.shard = "";
+        tables.forEach(table -> prefixes.add(new Encoder().i64(table).toBytes()));
+        for (String name : shards) {
+            prefixes.add(StateKeys.Space.KEYED_RECEIPTS.key().string(name).toBytes());
+            prefixes.add(StateKeys.Space.KEYED_BUNDLES.key().string(name).toBytes());
+        }
+    }
+
+    /** Such rows get new keys in a new group, and expire there by themselves. */
+    public static boolean isReceipt(byte[] key) {
+        return startsWith(key, RECEIPTS) || startsWith(key, OLD_RECEIPTS);
+    }
+
+    boolean has(byte[] key) {
+        byte[] prefix = prefixes.floor(key);
+        if (prefix == null || !startsWith(key, prefix)) {
+            return false;
+        }
+        if (!startsWith(key, RECEIVED)) {
+            return true;
+        }
+        Decoder channel = new Decoder(key, RECEIVED.length, key.length - RECEIVED.length);
+        channel.string();
+        return channel.string().equals(shard);
+    }
+
+    /** Deletes about {@code mostBytes} of its rows, and returns them. Receipts of format 1 are left to expire. */
+    public Page purge(Steps.Edit edit, long mostBytes) {
+        Page page = page(edit.state(), new byte[0], mostBytes, false);
+        for (Entry row : page.rows()) {
+            if (isReceipt(row.key())) {
+                edit.disownReceipts(row.key());
+            } else {
+                edit.state().delete(row.key());
+            }
+        }
+        return page;
+    }
+
+    Page page(Rows state, byte[] from, long mostBytes) {
+        return page(state, from, mostBytes, true);
+    }
+
+    /** About {@code mostBytes} of its rows, counting a little for each, from a key on. */
+    private Page page(Rows state, byte[] from, long mostBytes, boolean withOldReceipts) {
+        List<Entry> rows = new ArrayList<>();
+        long leftBytes = mostBytes;
+        for (byte[] prefix : prefixes) {
+            byte[] start = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
+            byte[] end = StateKeys.after(prefix);
+            while ((withOldReceipts || !startsWith(prefix, OLD_RECEIPTS)) && Arrays.compareUnsigned(start, end) < 0) {
+                if (leftBytes <= 0) {
+                    return new Page(rows, start);
+                }
+                int limit = (int) Math.ceilDiv(leftBytes, 2 * Range.ROW_OVERHEAD_BYTES);
+                List<Entry> found = state.scan(start, end, limit, leftBytes, false);
+                if (found.isEmpty()) {
+                    break;
+                }
+                for (Entry row : found) {
+                    if (has(row.key())) {
+                        rows.add(row);
+                        leftBytes -= Range.ROW_OVERHEAD_BYTES + row.key().length + row.value().length;
+                    }
+                }
+                start = Range.of(found.getLast().key()).to();
+            }
+        }
+        return new Page(rows, null);
+    }
+
+    public long estimate(Snapshot state) {
+        return prefixes.stream()
+                .filter(prefix -> !startsWith(prefix, RECEIVED))
+                .mapToLong(prefix -> state.estimateRows(prefix, StateKeys.after(prefix)))
+                .sum();
+    }
+
+    private static boolean startsWith(byte[] key, byte[] prefix) {
+        return key.length >= prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+    }
+}

@@ -1,0 +1,55 @@
+package dev.stillframe.core.across.move;
+
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A leader's way from its moves into its blocks. One step about each subject waits at a time, so repeats cannot pile up. */
+public final class Steps {
+    /** What a step may do to the block that it is in. */
+    public interface Edit {
+        WritableRows state();
+
+        /** Replaces the group's word on where shards lie. */
+        void place(Homes homes);
+
+        /** Has the group hand out only ids beyond those of another that has counted this many. */
+        void raiseIds(long ids);
+
+        /** Keeps a group's row of idempotency keys as a shard's here, for as long as new ones would last. */
+        void adoptReceipts(String shard, Entry row, int group);
+
+        void disownReceipts(byte[] key);
+    }
+
+    /** Runs a step in a block that is stamped after a stamp, and calls back once that block is in the log. */
+    @FunctionalInterface
+    public interface Runner {
+        void run(long after, Consumer<Edit> step, Runnable logged);
+    }
+
+    private final Runner runner;
+    private final Set<String> waiting = new HashSet<>();
+
+    public Steps(Runner runner) {
+        this.runner = runner;
+    }
+
+    public void take(String subject, long after, Consumer<Edit> step) {
+        if (waiting.add(subject)) {
+            runner.run(after, step, () -> waiting.remove(subject));
+        }
+    }
+
+    /** Takes a step unless, by the time of its block, the move's row is no longer the one that it was chosen for. */
+    void from(Move expected, long after, Consumer<Edit> step) {
+        take(expected.shard(), after, edit -> {
+            if (expected.equals(Move.find(edit.state(), expected.shard()))) {
+                step.accept(edit);
+            }
+        });
+    }
+}

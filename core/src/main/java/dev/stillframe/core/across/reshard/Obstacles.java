@@ -1,0 +1,108 @@
+package dev.stillframe.core.across.reshard;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.FailedMessages;
+import dev.stillframe.core.across.message.Timer;
+import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Why a group cannot take part in a resharding. */
+final class Obstacles {
+    private static final int USES_SHOWN = 10;
+
+    private Obstacles() {}
+
+    static List<Shard> shardsOf(Catalog catalog, String service) throws Refusal {
+        List<Shard> shards = catalog.service(service);
+        if (shards == null) {
+            throw new Refusal(Code.NOT_FOUND, "no service named " + service + " is deployed");
+        }
+        if (!shards.getFirst().service().isSharded()) {
+            throw new Refusal(
+                    Code.BAD_REQUEST,
+                    service
+                            + " was deployed without shards, so its methods and rows have no shard keys that were ever used. Add a sharded service, and send it the rows");
+        }
+        return shards;
+    }
+
+    /** Rows change shards, so code that knows a shard by its number would silently look in the wrong one. */
+    static void requireNoShardNumbers(Rows state, Catalog catalog, ServiceType service) throws Refusal {
+        Placement placement =
+                Objects.requireNonNull(catalog.placementOf(service.program().name()));
+        byte[] jar = Objects.requireNonNull(Jars.find(state, placement.release()));
+        List<String> uses = service.program().usesOfShardNumbers(jar, service);
+        if (!uses.isEmpty()) {
+            throw new Refusal(
+                    Code.BAD_REQUEST,
+                    service.name() + " keeps its shards, since this code may depend on their numbers:\n"
+                            + uses.stream().limit(USES_SHOWN).collect(Collectors.joining("\n"))
+                            + "\nDeploy a version that finds shards by @ShardKey or askAll, or only move the shards");
+        }
+    }
+
+    /** Whether it has a handler or a callback, or this group has exchanged messages with it. */
+    static boolean hasMessages(Rows state, List<Shard> shards) {
+        Set<String> names = shards.stream().map(Shard::name).collect(Collectors.toSet());
+        return shards.getFirst().service().methods().stream()
+                        .anyMatch(method -> method.isLinked() && method.kind() != ServiceMethod.Kind.READ)
+                || Channel.all(state).stream()
+                        .anyMatch(channel -> names.contains(channel.from()) || names.contains(channel.to()));
+    }
+
+    /** What must hold when a group begins. */
+    static @Nullable String atFirst(Rows state, Catalog catalog, Plan plan, int group) {
+        List<Shard> shards = Objects.requireNonNullElse(catalog.service(plan.service()), List.of());
+        if (shards.size() != plan.holders().size()
+                || shards.stream()
+                        .anyMatch(shard ->
+                                (shard.group() == group) != (plan.holders().get(shard.index()) == group))) {
+            return "its shards have just changed: try again";
+        }
+        for (Move move : Move.all(state)) {
+            if (move.phase() != Move.Phase.PURGING || (plan.covers(move.shard()) && !catalog.isShard(move.shard()))) {
+                return move.describe() + ": try again when that is done";
+            }
+        }
+        for (Leftovers.Table table : Leftovers.of(state).tables()) {
+            if (table.service().equals(plan.service())) {
+                return "the removed table " + table
+                        + " has rows: first deploy a version that has it, or `stillframe drop " + table + "`";
+            }
+        }
+        for (int index = shards.size(); index < plan.shards(); index++) {
+            String name = Shard.nameOf(plan.service(), index);
+            if (catalog.service(name) != null || Leftovers.of(state).serviceOf(name) != null) {
+                return "another service has the name " + name;
+            }
+        }
+        return atLast(state, shards, plan);
+    }
+
+    /** What must still hold when it is frozen. */
+    static @Nullable String atLast(Rows state, List<Shard> shards, Plan plan) {
+        if (plan.merges() && hasMessages(state, shards)) {
+            return "it sends or handles messages, whose queues cannot be merged. Move its shards into one group instead";
+        }
+        if (Timer.shards(state).stream().anyMatch(plan::covers)) {
+            return "it has timers, and nothing says which new shard may cancel each. Try again when none waits";
+        }
+        return FailedMessages.shards(state).stream().anyMatch(plan::covers)
+                ? "it has failed messages. Retry or drop them first"
+                : null;
+    }
+}

@@ -1,0 +1,294 @@
+package dev.stillframe.core.across.reshard;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.move.Bookmark;
+import dev.stillframe.core.across.move.Copy;
+import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.across.move.Mover;
+import dev.stillframe.core.across.move.ShardRows;
+import dev.stillframe.core.across.move.Steps;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One term's part in a resharding, in every group: it follows the coordinator's phase, copies its own rows, and reports. */
+final class Participant {
+    static final String PHASE = "resharding's phase";
+    private static final String ROWS = "resharding's rows";
+
+    private final Node node;
+    private final Ledger ledger;
+    private final Catalogs catalogs;
+    private final Leaders leaders;
+    private final Steps steps;
+
+    // These are about one resharding.
+    private long id;
+    private @Nullable Sorter sorter;
+    private @Nullable String problem;
+    private boolean caughtUp;
+    private @Nullable Bookmark copyingFrom;
+
+    Participant(Node node, Ledger ledger, Catalogs catalogs, Leaders leaders, Steps steps) {
+        this.node = node;
+        this.ledger = ledger;
+        this.catalogs = catalogs;
+        this.leaders = leaders;
+        this.steps = steps;
+    }
+
+    /** The row with which a group begins. */
+    Reshard first(Rows state, Catalog catalog, Plan plan) throws Refusal {
+        String obstacle = Obstacles.atFirst(state, catalog, plan, node.group());
+        if (obstacle != null) {
+            throw new Refusal(Code.BAD_REQUEST, obstacle);
+        }
+        return new Reshard(
+                plan, Reshard.Phase.COPYING, 0, sorterOf(catalog, plan).oldTables(), Bookmark.start(plan.id()));
+    }
+
+    void receive(ReshardNote.Order order) {
+        Reshard own = Reshard.of(state());
+        if (own == null) {
+            join(order);
+        } else if (own.plan().id() == order.plan().id() && isBehind(own, order)) {
+            steps.take(PHASE, order.stamp(), edit -> {
+                Reshard now = Reshard.of(edit.state());
+                if (now != null && now.plan().id() == order.plan().id() && isBehind(now, order)) {
+                    now.in(order.phase(), order.round()).store(edit.state());
+                }
+            });
+        }
+    }
+
+    void receive(ReshardNote.Decision decision) {
+        Reshard own = Reshard.of(state());
+        if (own != null && own.plan().id() == decision.id() && !own.isDecided()) {
+            decide(own, decision.done(), decision.stamp());
+        }
+    }
+
+    /** Makes the new shards the service's, or gives them up. Only a coordinator's row can have gone on meanwhile. */
+    void decide(Reshard own, boolean done, long after) {
+        Sorter rows = sorterOf(own);
+        if (rows == null) {
+            return;
+        }
+        steps.take(PHASE, after, edit -> {
+            Reshard now = Reshard.of(edit.state());
+            if (now != null
+                    && now.plan().id() == own.plan().id()
+                    && !now.isDecided()
+                    && (!done || now.progress() == own.progress())) {
+                if (done && now.phase() != Reshard.Phase.SEALED) {
+                    throw new IllegalStateException(
+                            "a resharding was decided before " + Topology.groupName(node.group()) + " was ready");
+                }
+                if (done) {
+                    edit.place(own.plan().appliedTo(Homes.of(edit.state())));
+                }
+                new Reshard(
+                                own.plan(),
+                                Reshard.Phase.DECIDED,
+                                0,
+                                done ? own.tables() : rows.newTables(),
+                                Bookmark.start(own.plan().id()))
+                        .store(edit.state());
+            }
+        });
+    }
+
+    /** Called when its certified row has changed, and from time to time. */
+    void pursue(Reshard own) {
+        if (own.isDecided()) {
+            steps.take(ROWS, 0, this::purge);
+            return;
+        }
+        Sorter rows = sorterOf(own);
+        if (rows != null
+                && problem == null
+                && own.phase() != Reshard.Phase.SEALED
+                && !own.bookmark().equals(copyingFrom)) {
+            copy(own, rows);
+        }
+        report(own);
+    }
+
+    void report(Reshard own) {
+        Rows state = state();
+        boolean frozen = own.phase() == Reshard.Phase.FROZEN || own.phase() == Reshard.Phase.SEALED;
+        tell(new ReshardNote.Report(
+                own.plan(),
+                node.group(),
+                own.progress(),
+                frozen ? own.phase() == Reshard.Phase.SEALED : caughtUp,
+                Channel.all(state).stream()
+                        .filter(channel -> own.touches(channel) && !Move.isPartial(state, channel.from()))
+                        .mapToLong(channel -> channel.backlog(state).sent())
+                        .sum(),
+                Channel.allIncoming(state).stream()
+                        .filter(channel -> own.touches(channel) && !Move.isPartial(state, channel.to()))
+                        .mapToLong(channel -> channel.received(state))
+                        .sum(),
+                own.bookmark().rows(),
+                problem,
+                ledger.certified().stamp()));
+    }
+
+    private void join(ReshardNote.Order order) {
+        Plan plan = order.plan();
+        byte[] deployment = state().get(Deployment.key());
+        Catalog catalog = catalogs.of(deployment);
+        if (catalog == null
+                || order.phase() != Reshard.Phase.COPYING
+                || catalog.homes().generationOf(plan.service()) >= plan.id()) {
+            return;
+        }
+        try {
+            if (!Deployment.of(deployment).releases().equals(order.releases())) {
+                throw new Refusal(Code.BAD_REQUEST, "the groups run different versions: deploy again first");
+            }
+            Reshard first = first(state(), catalog, plan);
+            steps.take(PHASE, order.stamp(), edit -> {
+                if (Reshard.of(edit.state()) == null
+                        && Arrays.equals(edit.state().get(Deployment.key()), deployment)
+                        && Obstacles.atFirst(edit.state(), catalog, plan, node.group()) == null) {
+                    first.store(edit.state());
+                }
+            });
+        } catch (Refusal e) {
+            tell(new ReshardNote.Report(
+                    plan,
+                    node.group(),
+                    0,
+                    false,
+                    0,
+                    0,
+                    0,
+                    e.getMessage(),
+                    ledger.certified().stamp()));
+        }
+    }
+
+    private void copy(Reshard own, Sorter rows) {
+        boolean frozen = own.phase() == Reshard.Phase.FROZEN;
+        if (!rows.hasShards() && !frozen) {
+            caughtUp = true;
+            return;
+        }
+        Copy copy =
+                Copy.next(ledger, rows.rows(), own.bookmark(), node.settings().logUnitBytes());
+        if (copy == null) {
+            problem = Topology.groupName(node.group()) + " lost track of its changes: try again";
+        } else if (rows.hasShards()
+                && !Copy.hasRoom(
+                        node.settings(),
+                        ledger.certified().state(),
+                        copy.changes().bytes())) {
+            problem = Topology.groupName(node.group()) + " has no room for a second copy of its shards ("
+                    + node.limits().describe(Limit.STATE_HEAP_PERCENT) + "). Move others away first";
+        } else if (frozen) {
+            problem = Obstacles.atLast(state(), rows.shards(), own.plan());
+        }
+        if (copy == null || problem != null) {
+            return;
+        }
+        caughtUp = copy.isWhole();
+        copyingFrom = own.bookmark();
+        node.host().bulkWorker().submit(() -> rows.sort(copy.changes(), own.bookmark()), sorted -> {
+            if (id == own.plan().id() && sorted.misfit() != null) {
+                problem = sorted.misfit();
+            } else if (id == own.plan().id()) {
+                steps.take(
+                        ROWS + " at " + own.bookmark().stamp(),
+                        copy.to().stamp(),
+                        edit -> store(own, copy, sorted, edit));
+            }
+        });
+    }
+
+    private void store(Reshard from, Copy copy, Sorter.Sorted sorted, Steps.Edit edit) {
+        Reshard now = Reshard.of(edit.state());
+        if (now == null
+                || now.plan().id() != from.plan().id()
+                || now.isDecided()
+                || !now.bookmark().equals(from.bookmark())) {
+            return;
+        }
+        for (Sorter.Put put : sorted.puts()) {
+            if (put.value() == null) {
+                edit.state().delete(put.key());
+            } else {
+                edit.state().put(put.key(), put.value());
+            }
+        }
+        sorted.keys().forEach(keys -> edit.adoptReceipts(keys.shard(), keys.row(), node.group()));
+        boolean sealed = from.phase() == Reshard.Phase.FROZEN && now.progress() == from.progress() && copy.isWhole();
+        now.at(copy.to())
+                .in(sealed ? Reshard.Phase.SEALED : now.phase(), now.round())
+                .store(edit.state());
+    }
+
+    private void purge(Steps.Edit edit) {
+        Reshard own = Reshard.of(edit.state());
+        if (own == null || !own.isDecided()) {
+            return;
+        }
+        ShardRows.Page page = new ShardRows(own.tables(), List.of())
+                .purge(edit, node.settings().logUnitBytes());
+        if (page.next() == null) {
+            Reshard.forget(edit.state());
+        } else {
+            own.at(own.bookmark().counting(page.rows().size())).store(edit.state());
+        }
+    }
+
+    private static boolean isBehind(Reshard own, ReshardNote.Order order) {
+        return !own.isDecided()
+                && own.progress() < own.in(order.phase(), order.round()).progress();
+    }
+
+    /** Null until the code is loaded. */
+    private @Nullable Sorter sorterOf(Reshard own) {
+        if (id != own.plan().id()) {
+            id = own.plan().id();
+            sorter = null;
+            problem = null;
+            caughtUp = false;
+            copyingFrom = null;
+        }
+        Catalog catalog = sorter == null ? catalogs.of(state()) : null;
+        sorter = catalog == null ? sorter : sorterOf(catalog, own.plan());
+        return sorter;
+    }
+
+    private Sorter sorterOf(Catalog catalog, Plan plan) {
+        return new Sorter(
+                plan,
+                Objects.requireNonNull(catalog.service(plan.service())),
+                catalog.homes(),
+                node.group(),
+                node.limits());
+    }
+
+    private void tell(ReshardNote.Report report) {
+        Mover.tell(node, leaders, report.plan().coordinator(), report);
+    }
+
+    private Rows state() {
+        return ledger.certified().state();
+    }
+}

@@ -1,0 +1,158 @@
+package dev.stillframe.core.base.cluster;
+
+import dev.stillframe.core.base.wire.HeapBytes;
+import java.util.stream.Stream;
+
+/**
+ * Divides a node's heap. A replica cannot refuse what its group has committed, so the state comes first, and then the
+ * standing shares of the snapshots, the caches and the log. Calls, which it can refuse, share the rest: the room.
+ *
+ * <p>Each kind of call also has a bound of its own, so that it leaves some room for the others. Owned by the replica's
+ * thread.
+ */
+public final class Memory {
+    /** What {@link Settings#heapBytes} leaves out: the JVM's objects, the values in hand, and the least room. */
+    private static final long RESERVE_BYTES = 48 << 20;
+
+    /** A collector needs free pages to move objects into. */
+    private static final int COLLECTOR_PERCENT = 4;
+
+    private static final int LARGE_PERCENT_OF_ROOM = 60;
+    private static final int SMALL_PERCENT_OF_ROOM = 15;
+    private static final int HTTP_PERCENT_OF_ROOM = 25;
+
+    /** Enough to read or write the largest value. */
+    private static final long LEAST_LARGE_BYTES = 16 << 20;
+
+    private static final long LEAST_SMALL_BYTES = 3 << 20;
+
+    /** Enough to receive the largest jar, beside small calls. */
+    private static final long LEAST_HTTP_BYTES = HeapBytes.of(Limits.MAX_JAR_BYTES) + (1 << 20);
+
+    /** The JSON that every node can pass to a client, whatever its heap and its state. */
+    public static final long LEAST_ANSWER_BYTES = Limits.MAX_JAR_BYTES;
+
+    /** An answer may have to cross a link with its proof, and the largest batch is 64 MiB. */
+    private static final long MOST_ANSWER_BYTES = 48 << 20;
+
+    private static final long SMALL_CALL_BYTES = 256 << 10;
+
+    /** What takes from the room. */
+    public enum Holder {
+        CHAINS,
+        READ_ARGUMENTS,
+        UNPARSED,
+        SUBMISSIONS,
+        EARLY_COMMANDS,
+        JOBS,
+        PROOFS,
+        /** What is logged and overwritten while a checkpoint is being saved. */
+        CHECKPOINT,
+        /** What is overwritten while a backup is being copied. */
+        BACKUP
+    }
+
+    private final long besideStateBytes;
+    private final long mostHttpBytes;
+    private final long[] held = new long[Holder.values().length];
+    private long heldBytes;
+    private long roomBytes;
+    private long codeBytes;
+
+    public Memory(Settings settings) {
+        besideStateBytes = settings.heapBytes() - standingBytes(settings);
+        mostHttpBytes = Math.max(LEAST_HTTP_BYTES, settings.heapBytes() / 8);
+        roomBytes = besideStateBytes;
+    }
+
+    /** The part of a JVM's heap that the limits' shares refer to. */
+    public static long sharedPartOf(long jvmHeapBytes) {
+        return Math.max(jvmHeapBytes / 2, jvmHeapBytes - RESERVE_BYTES);
+    }
+
+    /** The most that is set aside whether or not it is in use. */
+    static long standingBytes(Settings settings) {
+        long recent = Stream.of(Limit.SNAPSHOT_HEAP_PERCENT, Limit.LOG_HEAP_PERCENT)
+                .mapToLong(settings::heapShareBytes)
+                .sum();
+        long log = settings.checkpointDistanceBytes(settings.heapShareBytes(Limit.STATE_HEAP_PERCENT))
+                + (Settings.LOG_TAIL_UNITS + Settings.UNCOMMITTED_UNITS) * settings.logUnitBytes();
+        return recent
+                + settings.heapBytes() / 100 * (Settings.STORE_HEAP_PERCENT + Settings.CHANGES_HEAP_PERCENT)
+                + log
+                + settings.heapBytes() / 100 * COLLECTOR_PERCENT;
+    }
+
+    public void stateTakes(long bytes) {
+        roomBytes = besideStateBytes - bytes;
+    }
+
+    /** The applications that are loaded come before calls, as the state does. */
+    public void codeTakes(long bytes) {
+        codeBytes = bytes;
+    }
+
+    /** Records all that a holder has now. */
+    public void holds(Holder holder, long bytes) {
+        heldBytes += bytes - held[holder.ordinal()];
+        held[holder.ordinal()] = bytes;
+    }
+
+    public long heldBytes() {
+        return heldBytes;
+    }
+
+    public boolean hasRoom(long moreBytes) {
+        return heldBytes + moreBytes <= largeBytes();
+    }
+
+    public static boolean isSmall(long callBytes) {
+        return callBytes <= SMALL_CALL_BYTES;
+    }
+
+    /** Whether a call that holds {@code ownBytes} may take more, from the part of the room that suits its new size. */
+    public boolean mayGrow(long ownBytes, long moreBytes) {
+        return isSmall(ownBytes + moreBytes) ? hasRoomForSmall(moreBytes) : hasRoom(moreBytes);
+    }
+
+    /** A small call may also use a part that large ones cannot, and does not give way to a checkpoint or a backup. */
+    public boolean hasRoomForSmall(long moreBytes) {
+        return moreBytes <= roomForSmall();
+    }
+
+    public long roomForSmall() {
+        return largeBytes() + smallBytes() - (heldBytes - pinnedBytes());
+    }
+
+    /** Whether a checkpoint or a backup has taken all of the room, so that large writes must wait for its end. */
+    public boolean isPinnedFull() {
+        return pinnedBytes() >= largeBytes();
+    }
+
+    /** What all holders may have together, before only small calls are taken. */
+    public long largeBytes() {
+        return partOfRoom(LARGE_PERCENT_OF_ROOM, LEAST_LARGE_BYTES);
+    }
+
+    long smallBytes() {
+        return partOfRoom(SMALL_PERCENT_OF_ROOM, LEAST_SMALL_BYTES);
+    }
+
+    /** For clients' bodies and replies. It is apart, so that a client that stalls keeps out no call. */
+    public long httpBytes() {
+        return Math.min(partOfRoom(HTTP_PERCENT_OF_ROOM, LEAST_HTTP_BYTES), mostHttpBytes);
+    }
+
+    /** The longest JSON that a read may answer with now. It grows with the room for HTTP. */
+    public long answerBytes() {
+        return Math.min(MOST_ANSWER_BYTES, LEAST_ANSWER_BYTES + httpBytes() - LEAST_HTTP_BYTES);
+    }
+
+    private long pinnedBytes() {
+        return held[Holder.CHECKPOINT.ordinal()] + held[Holder.BACKUP.ordinal()];
+    }
+
+    private long partOfRoom(int percent, long leastBytes) {
+        return Math.max(leastBytes, (roomBytes - codeBytes) / 100 * percent);
+    }
+}

@@ -1,0 +1,61 @@
+package dev.stillframe.core.base.cluster;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+
+/** How many readers a cluster has unless told otherwise, and which followers they are. */
+public final class ReaderChoice {
+    /** Each reader follows every change of every group, so few are cheaper. But one on a small host has only one lane. */
+    private static final int HOSTS_FOR_EACH = 3;
+
+    /** So that reads have somewhere to go while one is down. */
+    private static final int LEAST = 2;
+
+    private static final int MOST = 24;
+
+    private ReaderChoice() {}
+
+    public static int usualCount(Topology topology, int hosts) {
+        int count = Math.clamp(Math.ceilDiv(hosts, HOSTS_FOR_EACH), LEAST, MOST);
+        return Math.min(count, candidates(topology).size());
+    }
+
+    /**
+     * Gives the role to this many more followers, or to all that are left. Each is on the host, then in the group, and
+     * then of the replica number, that has the fewest readers so far. Hosts with the fewest leaders come first.
+     */
+    public static Topology addFollowers(Topology topology, int count, IntFunction<?> hostOf) {
+        List<Integer> leaders = topology.groupNumbers().stream()
+                .map(group -> topology.node(group, topology.preferredLeader(group)))
+                .toList();
+        List<Integer> readers = new ArrayList<>(topology.readers());
+        List<Integer> left = new ArrayList<>(candidates(topology));
+        for (int added = 0; added < count && !left.isEmpty(); added++) {
+            Integer chosen = left.stream()
+                    .min(fewest(readers, hostOf)
+                            .thenComparing(fewest(readers, topology::groupOf))
+                            .thenComparing(fewest(leaders, hostOf))
+                            .thenComparing(fewest(readers, topology::replicaOf)))
+                    .orElseThrow();
+            left.remove(chosen);
+            readers.add(chosen);
+        }
+        return topology.withReaders(readers);
+    }
+
+    private static List<Integer> candidates(Topology topology) {
+        return topology.nodeNumbers().stream()
+                .filter(node -> !topology.isReader(node))
+                .filter(node -> topology.replicaOf(node) != topology.preferredLeader(topology.groupOf(node)))
+                .toList();
+    }
+
+    private static Comparator<Integer> fewest(List<Integer> among, IntFunction<?> trait) {
+        Map<Object, Long> counts = among.stream().collect(Collectors.groupingBy(trait::apply, Collectors.counting()));
+        return Comparator.comparingLong(node -> counts.getOrDefault(trait.apply(node), 0L));
+    }
+}

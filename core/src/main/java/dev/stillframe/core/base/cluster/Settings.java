@@ -1,0 +1,153 @@
+package dev.stillframe.core.base.cluster;
+
+/** What one node is told at its start. Only its topology changes later. Any thread may read it. */
+public final class Settings {
+    /** What a log keeps behind a checkpoint, and what it may hold uncommitted, in {@link #logUnitBytes}. */
+    public static final int LOG_TAIL_UNITS = 8;
+
+    public static final int UNCOMMITTED_UNITS = 16;
+
+    /** The share of a voter's heap for the branches of its store, whose rows lie outside the heap. */
+    public static final int STORE_HEAP_PERCENT = 13;
+
+    /** The share for the recent changes that clients may follow. */
+    public static final int CHANGES_HEAP_PERCENT = 2;
+
+    private static final int LEAST_GROUP_ROOM = 64;
+    private static final int LEAST_NODE_ROOM = 512;
+
+    private final int self;
+    private final Limits limits;
+    private final byte[] tokenSecret;
+    private final byte[] signingKey;
+    private final long heapBytes;
+    private final long storeBytes;
+    private final int groupRoom;
+    private final int nodeRoom;
+    private volatile Topology topology;
+
+    /** With a store of a quarter of the heap's size. */
+    public Settings(Topology topology, int self, Limits limits, byte[] tokenSecret, byte[] signingKey, long heapBytes) {
+        this(topology, self, limits, tokenSecret, signingKey, heapBytes, heapBytes / 4);
+    }
+
+    public Settings(
+            Topology topology,
+            int self,
+            Limits limits,
+            byte[] tokenSecret,
+            byte[] signingKey,
+            long heapBytes,
+            long storeBytes) {
+        this.topology = topology;
+        this.self = self;
+        this.limits = limits;
+        this.tokenSecret = tokenSecret;
+        this.signingKey = signingKey;
+        this.heapBytes = heapBytes;
+        this.storeBytes = storeBytes;
+        this.groupRoom = Math.max(LEAST_GROUP_ROOM, 2 * topology.groups());
+        this.nodeRoom = Math.max(LEAST_NODE_ROOM, 2 * topology.nodes());
+    }
+
+    /** The current one. Ask again for each use, and keep none in a field. */
+    public Topology topology() {
+        return topology;
+    }
+
+    /** Whether its arrays have room for that topology. If not, it must start again to take it. */
+    public boolean hasRoomFor(Topology later) {
+        return later.groups() <= groupRoom && later.nodes() <= nodeRoom;
+    }
+
+    /** Only the replica calls this, on its own thread. */
+    public void adopt(Topology later) {
+        if (later.epoch() <= topology.epoch() || !later.hasNode(self) || !hasRoomFor(later)) {
+            throw new IllegalArgumentException(topology.nodeName(self) + " cannot go on to " + later);
+        }
+        topology = later;
+    }
+
+    /** Every group's number is below this for as long as the node runs, so it is the size for an array of groups. */
+    public int groupRoom() {
+        return groupRoom;
+    }
+
+    /** The same for nodes. */
+    public int nodeRoom() {
+        return nodeRoom;
+    }
+
+    /** Its node number. */
+    public int self() {
+        return self;
+    }
+
+    public Limits limits() {
+        return limits;
+    }
+
+    /** The cluster's secret, which authenticates tokens. */
+    public byte[] tokenSecret() {
+        return tokenSecret;
+    }
+
+    /** Its 32-byte Ed25519 private key. */
+    public byte[] signingKey() {
+        return signingKey;
+    }
+
+    /** The heap that the limits' shares refer to. */
+    public long heapBytes() {
+        return heapBytes;
+    }
+
+    /** The most that its store of rows may take, outside the heap. */
+    public long storeBytes() {
+        return storeBytes;
+    }
+
+    /** False for a reader with no vote. */
+    public boolean hasGroup() {
+        return group() != Topology.NO_GROUP;
+    }
+
+    /** Whether it is a majority by itself. In a group that is shrinking to one, another replica may still think that it leads. */
+    public boolean isSoleVoter() {
+        return hasGroup() && topology().voting() == 1 && replica() == 0;
+    }
+
+    /** It may gain or lose the role while it runs. */
+    public boolean isReader() {
+        return topology.isReader(self);
+    }
+
+    /** {@link Topology#NO_GROUP} for a reader with no vote. */
+    public int group() {
+        return topology.groupOf(self);
+    }
+
+    public int replica() {
+        return topology.replicaOf(self);
+    }
+
+    public long blockIntervalMicros() {
+        return limits.micros(Limit.BLOCK_INTERVAL_MS);
+    }
+
+    /** A limit that is set as a share of the heap. */
+    public long heapShareBytes(Limit limit) {
+        return heapBytes / 100 * limits.get(limit);
+    }
+
+    /** The unit of the log's bounds. It shrinks with the heap, and with the distance between checkpoints. */
+    public long logUnitBytes() {
+        return Math.clamp(Math.min(heapBytes / 256, limits.get(Limit.CHECKPOINT_BYTES) / 8), 256, 1 << 20);
+    }
+
+    /** What is logged between checkpoints. Replaying it should cost little beside loading one. Siblings are staggered. */
+    public long checkpointDistanceBytes(long stateBytes) {
+        long least = Math.max(limits.get(Limit.CHECKPOINT_BYTES), stateBytes / 8);
+        return least + least * replica() / topology.replicas();
+    }
+}

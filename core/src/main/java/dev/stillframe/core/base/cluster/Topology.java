@@ -1,0 +1,252 @@
+package dev.stillframe.core.base.cluster;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Who is where, in one epoch. Immutable. Node and group numbers keep their meaning for ever, so both may have gaps, and
+ * nothing can be worked out from a node's number but by asking here.
+ */
+public final class Topology {
+    public static final int NO_GROUP = -1;
+    public static final int NO_NODE = -1;
+    public static final int MOST_GROUPS = 1_000;
+    public static final int MOST_REPLICAS = 15;
+
+    private final long epoch;
+    private final int version;
+    private final int foundingGroups;
+    private final int replicas;
+    private final int voting;
+    private final List<Seat> seats;
+    private final int[][] nodesByGroup;
+    private final List<Integer> groupNumbers;
+    private final List<Integer> nodeNumbers;
+    private final List<Integer> readers;
+
+    /** A new cluster with no readers. */
+    public Topology(int groups, int replicas) {
+        this(0, Version.newest(), groups, replicas, replicas, seatsOf(groups, replicas));
+    }
+
+    /** @throws IllegalArgumentException unless each group has all of its replicas once, or none */
+    public Topology(long epoch, int version, int foundingGroups, int replicas, int voting, List<Seat> seats) {
+        this.epoch = epoch;
+        this.version = version;
+        this.foundingGroups = foundingGroups;
+        this.replicas = replicas;
+        this.voting = voting;
+        this.seats = List.copyOf(seats);
+        this.nodeNumbers = numbers(seats.size(), this::hasNode);
+        this.readers = numbers(seats.size(), this::isReader);
+        this.nodesByGroup = new int[seats.stream().mapToInt(Seat::group).max().orElse(-1) + 1][replicas];
+        Arrays.stream(nodesByGroup).forEach(group -> Arrays.fill(group, NO_NODE));
+        nodeNumbers.stream().filter(this::isVoter).forEach(this::place);
+        this.groupNumbers =
+                numbers(groups(), group -> Arrays.stream(nodesByGroup[group]).anyMatch(this::hasNode));
+        for (int group : groupNumbers) {
+            require(Arrays.stream(nodesByGroup[group]).allMatch(this::hasNode), groupName(group) + " lacks a replica");
+        }
+        require(voting <= replicas, "more replicas vote than there are");
+    }
+
+    private static List<Seat> seatsOf(int groups, int replicas) {
+        List<Seat> seats = new ArrayList<>();
+        for (int group = 0; group < groups; group++) {
+            for (int replica = 0; replica < replicas; replica++) {
+                seats.add(Seat.replica(group, replica));
+            }
+        }
+        return seats;
+    }
+
+    private void place(int node) {
+        Seat seat = seats.get(node);
+        require(seat.index() < replicas, seat.name() + " is beyond the " + replicas + " replicas of its group");
+        require(nodesByGroup[seat.group()][seat.index()] == NO_NODE, seat.name() + " is there twice");
+        nodesByGroup[seat.group()][seat.index()] = node;
+    }
+
+    /** The same epoch, in which these replicas are readers too. */
+    public Topology withReaders(List<Integer> nodes) {
+        List<Seat> changed = new ArrayList<>(seats);
+        nodes.forEach(node -> changed.set(node, seats.get(node).as(Seat.Kind.READER)));
+        return new Topology(epoch, version, foundingGroups, replicas, voting, changed);
+    }
+
+    /** The same epoch, with more readers that have no vote. */
+    public Topology withReadersApart(int count) {
+        List<Seat> changed = new ArrayList<>(seats);
+        int first = (int) seats.stream().filter(seat -> !seat.hasGroup()).count();
+        IntStream.range(first, first + count).mapToObj(Seat::apart).forEach(changed::add);
+        return new Topology(epoch, version, foundingGroups, replicas, voting, changed);
+    }
+
+    /** Rises by one with each change while the cluster runs. */
+    public long epoch() {
+        return epoch;
+    }
+
+    /** The cluster's {@link Version}. It rises only once every node runs a release that has the next. */
+    public int version() {
+        return version;
+    }
+
+    /** How many groups the cluster began with. Shards that were never moved lie round-robin over these. */
+    public int foundingGroups() {
+        return foundingGroups;
+    }
+
+    /** One more than the highest number that a group has ever had. To visit the groups, use {@link #groupNumbers}. */
+    public int groups() {
+        return nodesByGroup.length;
+    }
+
+    public List<Integer> groupNumbers() {
+        return groupNumbers;
+    }
+
+    public boolean hasGroup(int group) {
+        return group >= 0 && group < groups() && nodesByGroup[group][0] != NO_NODE;
+    }
+
+    /** The nodes in each group. */
+    public int replicas() {
+        return replicas;
+    }
+
+    /** How many of each group's replicas count toward a majority: the first so many. It is all, but during a resizing. */
+    public int voting() {
+        return voting;
+    }
+
+    public int majority() {
+        return voting / 2 + 1;
+    }
+
+    /** One more than the highest number that a node has ever had. To visit the nodes, use {@link #nodeNumbers}. */
+    public int nodes() {
+        return seats.size();
+    }
+
+    public List<Integer> nodeNumbers() {
+        return nodeNumbers;
+    }
+
+    public List<Seat> seats() {
+        return seats;
+    }
+
+    public boolean hasNode(int node) {
+        return node >= 0 && node < seats.size() && seats.get(node).kind() != Seat.Kind.GONE;
+    }
+
+    /**
+     * Whether to listen to a node that runs under this or another epoch. New nodes start one epoch ahead, and are not heard
+     * until that is announced. One that is further ahead shows that this topology was left behind.
+     */
+    public boolean admits(int node, long itsEpoch) {
+        return node >= 0 && (node < nodes() || itsEpoch > epoch + 1);
+    }
+
+    /** Whether the node is a replica of a group. */
+    public boolean isVoter(int node) {
+        return hasNode(node) && seats.get(node).hasGroup();
+    }
+
+    public boolean isReader(int node) {
+        return seats.get(node).kind() == Seat.Kind.READER;
+    }
+
+    /** Readers of both kinds, in rising order. */
+    public List<Integer> readers() {
+        return readers;
+    }
+
+    /** {@link #NO_NODE} if the group has been removed. A replica number that a resizing has taken away wraps round. */
+    public int node(int group, int replica) {
+        return nodesByGroup[group][replica < replicas ? replica : replica % replicas];
+    }
+
+    /** A group's nodes, by replica number. */
+    public List<Integer> nodesOf(int group) {
+        return Arrays.stream(nodesByGroup[group]).filter(this::hasNode).boxed().toList();
+    }
+
+    /** Those of them that vote, which are the ones to ask. The others are still copying the state, or are leaving. */
+    public List<Integer> votersOf(int group) {
+        return Arrays.stream(nodesByGroup[group], 0, voting)
+                .filter(this::hasNode)
+                .boxed()
+                .toList();
+    }
+
+    /** {@link #NO_GROUP} for a node with no vote. */
+    public int groupOf(int node) {
+        return seats.get(node).group();
+    }
+
+    /** A node with no vote has a replica number too, which only spreads such nodes over the replicas that they ask. */
+    public int replicaOf(int node) {
+        Seat seat = seats.get(node);
+        return seat.hasGroup() ? seat.index() : seat.index() % replicas;
+    }
+
+    public boolean areSiblings(int one, int other) {
+        return groupOf(one) == groupOf(other) && groupOf(one) != NO_GROUP;
+    }
+
+    /** The replica that leads a group whenever it can. It is no reader, unless all that vote are. */
+    public int preferredLeader(int group) {
+        int usual = group % replicas % voting;
+        for (int step = 0; step < voting && hasGroup(group); step++) {
+            if (!isReader(node(group, (usual + step) % voting))) {
+                return (usual + step) % voting;
+            }
+        }
+        return usual;
+    }
+
+    public String nodeName(int node) {
+        return seats.get(node).name();
+    }
+
+    public static String groupName(int group) {
+        return "g" + group;
+    }
+
+    private static List<Integer> numbers(int below, IntPredicate test) {
+        return IntStream.range(0, below).filter(test).boxed().toList();
+    }
+
+    private static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new IllegalArgumentException(otherwise);
+        }
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Topology that
+                && epoch == that.epoch
+                && version == that.version
+                && foundingGroups == that.foundingGroups
+                && replicas == that.replicas
+                && voting == that.voting
+                && seats.equals(that.seats);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(epoch, replicas, voting, seats.size());
+    }
+
+    @Override
+    public String toString() {
+        return groupNumbers.size() + " groups of " + replicas + " with " + readers.size() + " readers, epoch " + epoch;
+    }
+}

@@ -1,0 +1,34 @@
+package dev.stillframe.core.base.wire;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+
+/** The one hash function of digests, Merkle nodes and application versions. */
+public final class Sha256 {
+    public static final int BYTES = 32;
+
+    /** Never updated. Copying it spares a search through the providers. */
+    private static final MessageDigest BLANK = find();
+
+    private Sha256() {}
+
+    public static MessageDigest create() {
+        try {
+            return (MessageDigest) BLANK.clone();
+        } catch (CloneNotSupportedException e) {
+            return find();
+        }
+    }
+
+    private static MessageDigest find() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+
+    public static byte[] of(byte[] bytes) {
+        return create().digest(bytes);
+    }
+}

@@ -1,2 +1,0 @@
-/** Which applications a group runs at a height, and where their shards live. */
-package dev.stillframe.core.catalog;

@@ -1,2 +1,0 @@
-/** Certification: followers report their digests, and the leader tells them which height a majority agrees on. */
-package dev.stillframe.core.certify;

@@ -1,6 +1,0 @@
-package dev.stillframe.core.chain;
-
-/** One callee, or several, without which a call cannot go on. */
-sealed interface Awaited permits Call, Join {
-    boolean isFinished();
-}

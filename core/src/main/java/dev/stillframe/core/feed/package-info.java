@@ -1,6 +1,0 @@
-/**
- * Keeps a node's store up with the groups. {@link dev.stillframe.core.feed.Feeds} follows each group's certified blocks
- * from one of its replicas, and copies the tables that are worth their room. {@link dev.stillframe.core.feed.FeedServer}
- * and {@link dev.stillframe.core.feed.TableServer} are the replica's side. All of it belongs to the replica's thread.
- */
-package dev.stillframe.core.feed;

@@ -1,0 +1,122 @@
+package dev.stillframe.core.group.catalog;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Deployment} whose code is loaded. */
+public final class Catalog {
+    public static final Catalog EMPTY = new Catalog(List.of(), Homes.NONE);
+
+    private final List<Placement> placements;
+    private final Homes homes;
+    private final Map<String, Shard> shards = new LinkedHashMap<>();
+    private final Map<String, List<Shard>> services = new HashMap<>();
+
+    public Catalog(List<Placement> releases, Homes homes) {
+        this.placements = releases.stream().map(release -> release.with(homes)).toList();
+        this.homes = homes;
+        for (Placement placement : placements) {
+            placement.shards().forEach(shard -> shards.put(shard.name(), shard));
+            placement
+                    .program()
+                    .services()
+                    .forEach(service -> services.put(service.name(), placement.shardsOf(service)));
+        }
+    }
+
+    public List<Placement> placements() {
+        return placements;
+    }
+
+    public Collection<Shard> shards() {
+        return shards.values();
+    }
+
+    /** The shards of the service with this plain name, if there is one. */
+    public @Nullable List<Shard> service(String name) {
+        return services.get(name);
+    }
+
+    /**
+     * Whether this may be the catalog of a group that was added during the first deployment, and has yet to be given it.
+     * Its word that a service does not exist is then no ground for a lasting refusal.
+     */
+    public boolean mayAwaitEquipment(Topology topology, int group) {
+        boolean founded = group != Topology.NO_GROUP && group < topology.foundingGroups();
+        return placements().isEmpty() && !founded && topology.groups() > topology.foundingGroups();
+    }
+
+    public Shard shard(String name) throws Refusal {
+        Shard shard = shards.get(name);
+        if (shard == null) {
+            throw new Refusal(Code.NOT_FOUND, "no service named " + name + " is deployed");
+        }
+        return shard;
+    }
+
+    /** Where a shard lies, as far as this catalog knows. {@code otherwise} is for one that it has never heard of. */
+    public int groupOf(String name, int otherwise) {
+        Shard shard = shards.get(name);
+        return shard != null ? shard.group() : homes.groupOf(name, otherwise);
+    }
+
+    /** Whether a shard belongs to a release that this catalog runs, and lies where this catalog has it. */
+    public boolean runs(Shard shard) {
+        return placements.contains(shard.placement());
+    }
+
+    /** The first shard of the resharded service that has, or may once have had, a shard of this name. */
+    public @Nullable Shard reshardedAs(String shard) {
+        if (homes.resharded().isEmpty()) {
+            return null;
+        }
+        Shard known = shards.get(shard);
+        String service = known != null ? known.service().name() : serviceIn(shard);
+        List<Shard> all = homes.generationOf(service) == 0 ? null : services.get(service);
+        return all == null ? null : all.getFirst();
+    }
+
+    /** A shard, or its service's first if that has not so many shards. */
+    public Shard shardOrFirst(String name, int count) throws Refusal {
+        Shard known = shards.get(name);
+        List<Shard> service = services.get(known != null ? known.service().name() : serviceIn(name));
+        return service != null
+                        && service.size() != count
+                        && service.getFirst().service().isSharded()
+                ? service.getFirst()
+                : shard(name);
+    }
+
+    private static String serviceIn(String shard) {
+        return shard.substring(0, Math.max(0, shard.lastIndexOf('-')));
+    }
+
+    public boolean isShard(String name) {
+        return shards.containsKey(name);
+    }
+
+    public Homes homes() {
+        return homes;
+    }
+
+    /** The plain name of a shard's service, or the name as it is if there is no such shard. */
+    public String serviceNameOf(String shard) {
+        Shard found = shards.get(shard);
+        return found == null ? shard : found.service().name();
+    }
+
+    /** The release that an application runs, if it is deployed. */
+    public @Nullable Placement placementOf(String application) {
+        return placements.stream()
+                .filter(placement -> placement.release().application().equals(application))
+                .findAny()
+                .orElse(null);
+    }
+}

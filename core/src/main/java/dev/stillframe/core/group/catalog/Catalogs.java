@@ -1,0 +1,181 @@
+package dev.stillframe.core.group.catalog;
+
+import dev.stillframe.core.app.InvalidApplication;
+import dev.stillframe.core.app.Program;
+import dev.stillframe.core.group.catalog.LoadedReleases.Loaded;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.node.Node;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads the code that deployments name, away from the replica's thread, from the jars in the newest state. Only
+ * {@link #ifLoaded} and {@link #latest} may be called from other threads.
+ */
+public final class Catalogs {
+    private static final Logger LOG = LoggerFactory.getLogger(Catalogs.class);
+    private static final int SPARE_HEAP_PERCENT = 5;
+    private static final int MOST_CATALOGS = 64;
+    /** Equals no deployment's row. */
+    private static final byte[] NO_ROW = {};
+
+    /** The newest rows that a node has, of its own group or of one that it follows. */
+    @FunctionalInterface
+    public interface NewestRows {
+        byte @Nullable [] get(byte[] key);
+    }
+
+    private final Node node;
+    private final NewestRows newest;
+    private final byte[] deploymentKey = Deployment.key();
+    private final LoadedReleases loaded;
+    private final Map<ByteBuffer, Catalog> catalogs = new ConcurrentHashMap<>();
+    /** The rows of the last catalogs that were made, oldest first. Each move of a shard makes one. */
+    private final ArrayDeque<ByteBuffer> madeFor = new ArrayDeque<>();
+
+    private final Set<Release> loading = new HashSet<>();
+    private byte @Nullable [] lastRow;
+    private volatile Catalog lastCatalog = Catalog.EMPTY;
+
+    public Catalogs(Node node, Ledger ledger) {
+        this(node, key -> ledger.newestState().get(key));
+    }
+
+    public Catalogs(Node node, NewestRows newest) {
+        this.node = node;
+        this.newest = newest;
+        this.loaded = new LoadedReleases(node.settings().heapBytes() / 100 * SPARE_HEAP_PERCENT);
+    }
+
+    /** From any thread, with no lock. Null until the replica's thread has had the row's code from {@link #of}. */
+    public @Nullable Catalog ifLoaded(byte @Nullable [] row) {
+        return row == null ? Catalog.EMPTY : catalogs.get(ByteBuffer.wrap(row));
+    }
+
+    /** From any thread: what {@link #of} or {@link #newest} last gave. A guess, until a frame confirms it. */
+    public Catalog latest() {
+        return lastCatalog;
+    }
+
+    /** The code that a state runs, or null until it is loaded. */
+    public @Nullable Catalog of(Rows state) {
+        return of(state.get(deploymentKey));
+    }
+
+    /** The code that a {@link Deployment}'s row names, or null until it is loaded. */
+    public @Nullable Catalog of(byte @Nullable [] row) {
+        if (Arrays.equals(row, lastRow)) {
+            return lastCatalog;
+        }
+        Catalog catalog = ifLoaded(row);
+        if (catalog == null) {
+            Deployment deployment = Deployment.of(row);
+            List<Placement> placements = deployment.releases().stream()
+                    .flatMap(release -> Stream.ofNullable(placement(release)))
+                    .toList();
+            if (placements.size() < deployment.releases().size()) {
+                return null;
+            }
+            catalog = new Catalog(placements, deployment.homes());
+            catalogs.put(ByteBuffer.wrap(row), catalog);
+            madeFor.remove(ByteBuffer.wrap(row));
+            madeFor.add(ByteBuffer.wrap(row));
+            if (madeFor.size() > MOST_CATALOGS) {
+                catalogs.remove(madeFor.remove());
+            }
+        }
+        lastRow = row;
+        lastCatalog = catalog;
+        return catalog;
+    }
+
+    /** The code of the newest state, or null until it is loaded. */
+    public @Nullable Catalog current() {
+        return of(newest.get(deploymentKey));
+    }
+
+    /** The code at the tip if it is loaded, or else the last that was used. A guess, until a frame confirms it. */
+    public Catalog newest() {
+        return Objects.requireNonNullElse(current(), lastCatalog);
+    }
+
+    /** A release whose jar is installed in this group, or null until it is loaded. */
+    public @Nullable Placement placement(Release release) {
+        Loaded done = loaded.use(release);
+        if (done != null) {
+            return done.placement();
+        }
+        byte[] jar = loading.contains(release) ? null : newest.get(Jars.key(release));
+        if (jar != null) {
+            loading.add(release);
+            unloadSpare(0);
+            node.host().bulkWorker().submit(() -> load(release, jar), result -> {
+                loading.remove(release);
+                loaded.add(release, result);
+                unloadSpare(1);
+            });
+        }
+        return null;
+    }
+
+    /** The spread that an application runs with, or 1 if it is new. */
+    public int spreadOf(String application) {
+        return running().stream()
+                .filter(release -> release.application().equals(application))
+                .mapToInt(Release::spread)
+                .findAny()
+                .orElse(1);
+    }
+
+    public long loadedCount() {
+        return loaded.all().count();
+    }
+
+    public long loadedBytes() {
+        return loaded.all().mapToLong(Loaded::bytes).sum();
+    }
+
+    /** Why releases could not be loaded. */
+    public Stream<String> problems() {
+        return loaded.all().filter(done -> done.placement() == null).map(Loaded::problem);
+    }
+
+    private Loaded load(Release release, byte[] jar) {
+        try {
+            Program program = node.host().load(jar, release.spread());
+            return new Loaded(new Placement(release, program, node.topology().foundingGroups()), "");
+        } catch (InvalidApplication e) {
+            String problem = "application " + release.application() + " cannot be loaded: " + e.getMessage();
+            LOG.error("{}", problem);
+            return new Loaded(null, problem);
+        }
+    }
+
+    private List<Release> running() {
+        return Deployment.of(newest.get(deploymentKey)).releases();
+    }
+
+    private void unloadSpare(int fewest) {
+        loaded.trim(running(), fewest);
+        catalogs.values()
+                .removeIf(catalog ->
+                        !catalog.placements().stream().map(Placement::release).allMatch(loaded::has));
+        if (ifLoaded(lastRow) == null) {
+            // Otherwise a lane would be told for ever that code is loaded, and never find it.
+            lastRow = NO_ROW;
+        }
+        node.memory().codeTakes(loadedBytes());
+    }
+}

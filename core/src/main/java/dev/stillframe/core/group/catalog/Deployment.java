@@ -1,0 +1,67 @@
+package dev.stillframe.core.group.catalog;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.ledger.Changes;
+import dev.stillframe.core.group.ledger.StateKeys;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The releases that a group runs, and where their shards lie. It is one row of the group's state, so a frame fixes both.
+ * Until a shard moves, the row holds only the releases, which is format 1.
+ */
+public record Deployment(List<Release> releases, Homes homes) {
+    private static final int FORMAT = 2;
+
+    public static byte[] key() {
+        return StateKeys.Space.DEPLOYMENT.key().toBytes();
+    }
+
+    /** Whether some changes touch this row or a jar. Those have the lowest keys of all. */
+    public static boolean mayChangeIn(Changes changes) {
+        Changes.Cursor first = changes.cursor();
+        return first.next()
+                && Arrays.compareUnsigned(
+                                first.key(),
+                                StateKeys.after(StateKeys.Space.JARS.key().toBytes()))
+                        < 0;
+    }
+
+    public static Deployment of(byte @Nullable [] row) {
+        if (row == null) {
+            return new Deployment(List.of(), Homes.NONE);
+        }
+        Decoder in = new Decoder(row);
+        List<Release> releases = in.list(Release::read);
+        if (in.remaining() == 0) {
+            return new Deployment(releases, Homes.NONE);
+        }
+        int format = in.u8();
+        if (format != FORMAT) {
+            throw new MalformedException(
+                    "a deployment has format " + format + ", and this release reads 1 and " + FORMAT);
+        }
+        return new Deployment(releases, Homes.read(in));
+    }
+
+    public byte[] toBytes() {
+        Encoder out = new Encoder().list(releases, Release::write);
+        return (homes.equals(Homes.NONE) ? out : homes.write(out.u8(FORMAT))).toBytes();
+    }
+
+    /** This deployment, with a release in the place of its application's present one. */
+    public Deployment with(Release release) {
+        Stream<Release> others =
+                releases.stream().filter(other -> !other.application().equals(release.application()));
+        return new Deployment(
+                Stream.concat(others, Stream.of(release))
+                        .sorted(Comparator.comparing(Release::application))
+                        .toList(),
+                homes);
+    }
+}

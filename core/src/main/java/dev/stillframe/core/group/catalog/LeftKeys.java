@@ -1,0 +1,75 @@
+package dev.stillframe.core.group.catalog;
+
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * The enum constants in the keys of tables that are {@link Leftovers}. A key holds a constant's place, so a table that
+ * came back with them in another order would find its rows under wrong keys, and no reading could notice.
+ */
+public final class LeftKeys {
+    private static final int FORMAT = 1;
+
+    private LeftKeys() {}
+
+    /** Notes the constants of tables that a release leaves behind. */
+    public static void note(WritableRows state, Placement release, List<Leftovers.Table> left) {
+        forEach(release, left, (table, key) -> {
+            List<List<String>> enums = table.key().constants();
+            if (!enums.isEmpty()) {
+                Encoder row = new Encoder().u8(FORMAT);
+                row.list(enums, (names, _) -> row.list(names, (name, _) -> row.string(name)));
+                state.put(key, row.toBytes());
+            }
+        });
+    }
+
+    public static void forget(WritableRows state, Placement release, List<Leftovers.Table> found) {
+        forEach(release, found, (_, key) -> state.delete(key));
+    }
+
+    /** Why a release cannot take over the tables that it has again. */
+    public static List<String> obstacles(Rows state, Placement release, List<Leftovers.Table> found) {
+        List<String> obstacles = new ArrayList<>();
+        forEach(release, found, (table, key) -> {
+            byte[] row = state.get(key);
+            // Stillframe 0.1.0 noted no constants, so only a version that has had the table can vouch for their order.
+            if (row == null && !table.key().constants().isEmpty() && !PastReleases.includes(state, release.release())) {
+                obstacles.add(table + ": has rows from an earlier version, which left no record of the enum in its key;"
+                        + " first deploy the jar that last had the table, or delete them with `stillframe drop " + table
+                        + "`");
+            }
+            List<List<String>> written = row == null
+                    ? List.of()
+                    : new Decoder(row, 1, row.length - 1).list(names -> names.list(Decoder::string));
+            for (int i = 0; i < written.size(); i++) {
+                if (Collections.indexOfSubList(table.key().constants().get(i), written.get(i)) != 0) {
+                    obstacles.add(table + ": has rows from an earlier version, so the enum in its key must begin with "
+                            + written.get(i) + "; or delete them with `stillframe drop " + table + "`");
+                }
+            }
+        });
+        return obstacles;
+    }
+
+    private static void forEach(Placement release, List<Leftovers.Table> tables, BiConsumer<TableType, byte[]> action) {
+        List<Long> prefixes = tables.stream().map(Leftovers.Table::prefix).toList();
+        release.shards()
+                .forEach(shard -> shard.service().tables().stream()
+                        .filter(table -> prefixes.contains(shard.prefixOf(table)))
+                        .forEach(table -> action.accept(
+                                table,
+                                StateKeys.Space.LEFTOVERS
+                                        .key()
+                                        .i64(shard.prefixOf(table))
+                                        .toBytes())));
+    }
+}

@@ -1,0 +1,47 @@
+package dev.stillframe.core.group.catalog;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The last versions of an application that a group has replaced, by which it tells a rollback from an upgrade. */
+public final class PastReleases {
+    private static final int KEPT = 32;
+
+    private PastReleases() {}
+
+    /** Notes the version that a release is about to replace. For a new application it begins an empty list. */
+    public static void retireFor(WritableRows state, Release next) {
+        byte[] row = state.get(keyOf(next));
+        List<String> versions = row == null ? new ArrayList<>() : new Decoder(row).list(Decoder::string);
+        for (Release active : Deployment.of(state.get(Deployment.key())).releases()) {
+            if (active.application().equals(next.application())) {
+                versions.remove(active.version());
+                versions.add(active.version());
+            }
+        }
+        List<String> kept = versions.subList(Math.max(0, versions.size() - KEPT), versions.size());
+        state.put(
+                keyOf(next),
+                new Encoder().list(kept, (version, out) -> out.string(version)).toBytes());
+    }
+
+    /** An application that Stillframe 0.1.0 deployed has no list, so any version may have run before. */
+    public static boolean areKnown(Rows state, Release release) {
+        return state.get(keyOf(release)) != null;
+    }
+
+    /** Whether deploying this release is known to be a rollback. */
+    public static boolean includes(Rows state, Release release) {
+        byte[] row = state.get(keyOf(release));
+        return row != null && new Decoder(row).list(Decoder::string).contains(release.version());
+    }
+
+    private static byte[] keyOf(Release release) {
+        return StateKeys.Space.PAST_RELEASES.key().string(release.application()).toBytes();
+    }
+}

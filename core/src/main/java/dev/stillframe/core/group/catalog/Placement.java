@@ -1,0 +1,75 @@
+package dev.stillframe.core.group.catalog;
+
+import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.sandbox.ThreadCount;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A loaded release, and its shards. They lie round-robin over the founding groups, but for those that have moved. */
+public final class Placement {
+    private final Release release;
+    private final Program program;
+    private final int groups;
+    private final Homes homes;
+
+    /** By shard. The placements of one release share these. */
+    private final Map<String, ThreadCount> calls;
+
+    /** By {@link ServiceType#firstSlot}, since every call looks here. */
+    private final List<List<Shard>> shards = new ArrayList<>();
+
+    public Placement(Release release, Program program, int groups) {
+        this(release, program, groups, Homes.NONE, new ConcurrentHashMap<>());
+    }
+
+    private Placement(Release release, Program program, int groups, Homes homes, Map<String, ThreadCount> calls) {
+        this.release = release;
+        this.program = program;
+        this.groups = groups;
+        this.homes = homes;
+        this.calls = calls;
+        for (ServiceType service : program.services()) {
+            shards.addAll(Collections.nCopies(service.firstSlot() - shards.size(), List.of()));
+            shards.add(IntStream.range(0, homes.countOf(service).shards())
+                    .mapToObj(index -> new Shard(this, service, index, groups, homes))
+                    .toList());
+        }
+    }
+
+    /** The same code, with its shards as one group believes them to be. */
+    public Placement with(Homes believed) {
+        return believed.equals(homes) ? this : new Placement(release, program, groups, believed, calls);
+    }
+
+    public Release release() {
+        return release;
+    }
+
+    public Program program() {
+        return program;
+    }
+
+    public List<Shard> shardsOf(ServiceType service) {
+        return shards.get(service.firstSlot());
+    }
+
+    public Stream<Shard> shards() {
+        return program.services().stream().flatMap(service -> shardsOf(service).stream());
+    }
+
+    /** Every name that picks one of its services or shards in a URL. */
+    public Stream<String> names() {
+        return shards().flatMap(shard -> Stream.of(shard.name(), shard.service().name()))
+                .distinct();
+    }
+
+    ThreadCount callsOf(String shard) {
+        return calls.computeIfAbsent(shard, _ -> new ThreadCount());
+    }
+}

@@ -1,0 +1,116 @@
+package dev.stillframe.core.group.catalog;
+
+import dev.stillframe.api.Caller;
+import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.sandbox.ThreadCount;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** One shard of a service, or the whole of an unsharded one, in one release. */
+public final class Shard {
+    private final Placement placement;
+    private final ServiceType service;
+    private final int index;
+    private final int count;
+    private final int firstGroup;
+    private final int group;
+    private final String name;
+    private final long[] tablePrefixes;
+    private final Caller asCaller;
+    private final ThreadCount calls;
+
+    Shard(Placement placement, ServiceType service, int index, int groups, Homes homes) {
+        Homes.Count count = homes.countOf(service);
+        this.placement = placement;
+        this.service = service;
+        this.index = index;
+        this.count = count.shards();
+        this.name = service.isSharded() ? nameOf(service.name(), index) : service.name();
+        this.firstGroup = (service.firstSlot() + index) % groups;
+        this.group = homes.groupOf(name, firstGroup);
+        String owner = count.generation() == 0 ? name : name + "/" + count.generation();
+        this.tablePrefixes = service.tables().stream()
+                .mapToLong(table -> StateKeys.tablePrefix(owner, table.identity()))
+                .toArray();
+        this.asCaller = new Caller.Inside(service.name());
+        this.calls = placement.callsOf(name);
+    }
+
+    public static String nameOf(String service, int index) {
+        return service + "-" + index;
+    }
+
+    /** How many shards its service has. */
+    public int count() {
+        return count;
+    }
+
+    /** The shard of its service that an argument's shard key picks, or null if there is no key. */
+    public @Nullable Shard siblingFor(ServiceMethod method, @Nullable Object argument) {
+        int keyed = method.shardOf(argument, count);
+        return keyed < 0 ? null : placement.shardsOf(service).get(keyed);
+    }
+
+    public Placement placement() {
+        return placement;
+    }
+
+    public Program program() {
+        return service.program();
+    }
+
+    public ServiceType service() {
+        return service;
+    }
+
+    public int index() {
+        return index;
+    }
+
+    public int group() {
+        return group;
+    }
+
+    /** Where it lies until it is moved. */
+    public int firstGroup() {
+        return firstGroup;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    /** How this shard appears to the services that it calls. */
+    public Caller asCaller() {
+        return asCaller;
+    }
+
+    /** What the keys of one of its tables start with. */
+    public long prefixOf(TableType table) {
+        return tablePrefixes[table.index()];
+    }
+
+    public void countCall() {
+        calls.increment();
+    }
+
+    /** How many calls of this shard this node has run. */
+    public long calls() {
+        return calls.sum();
+    }
+
+    public ServiceMethod method(String method, ServiceMethod.Kind kind) throws Refusal {
+        ServiceMethod found = service.method(method);
+        if (found == null || found.kind() != kind) {
+            throw new Refusal(
+                    Code.NOT_FOUND, name + " has no " + kind.name().toLowerCase(Locale.ROOT) + " named " + method);
+        }
+        return found;
+    }
+}

@@ -1,0 +1,94 @@
+package dev.stillframe.core.group.certify;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.runtime.frame.Horizon;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's side of certification, for one term. */
+public final class Certifier {
+
+    private final Node node;
+    private final Ledger ledger;
+    private final Pulses pulses;
+    private final long term;
+    private final @Nullable Report[] reports;
+    private final long[] agreed;
+
+    private final BitSet differing = new BitSet();
+
+    public Certifier(Node node, Ledger ledger, Horizon horizon, long term) {
+        this.node = node;
+        this.ledger = ledger;
+        this.pulses = new Pulses(node, ledger, horizon, term);
+        this.term = term;
+        this.reports = new Report[Topology.MOST_REPLICAS];
+        this.agreed = new long[reports.length];
+    }
+
+    public void receive(int replica, Report report) {
+        if (report.term() != term) {
+            return;
+        }
+
+        reports[replica] = report;
+        pulses.receive(replica, report);
+        compare(replica, report.tip());
+    }
+
+    /** The followers that others read from, a bit for each. */
+    public int eager() {
+        return pulses.eager();
+    }
+
+    /** Whether its last pulse took long to be echoed by a majority. */
+    public boolean isSlow() {
+        return pulses.tripMicros() > RoundTrips.SLOW_MICROS;
+    }
+
+    /** Whether so many followers computed another digest that this leader's can never be certified. */
+    public boolean isOutvoted() {
+        return differing.get(0, node.topology().voting()).cardinality()
+                >= node.topology().majority();
+    }
+
+    /** Certifies the newest committed height on which a majority agrees. A digest covers all heights before it. */
+    public void certify(long commitIndex) {
+        if (commitIndex <= ledger.certified().height()) {
+            return;
+        }
+        for (int replica = 0; replica < node.topology().voting(); replica++) {
+            Report report = reports[replica];
+            if (report != null && report.tip().height() > agreed[replica]) {
+                compare(replica, report.tip());
+            }
+        }
+        agreed[node.settings().replica()] = ledger.tip().height();
+        ledger.certify(Math.min(commitIndex, reachedByMajority(agreed)));
+    }
+
+    /** Tells the followers what is new. It is {@code established} once it has certified an entry of its own. */
+    public void pulse(boolean established) {
+        pulses.turn(established);
+    }
+
+    private void compare(int replica, Mark tip) {
+        switch (tip.against(ledger)) {
+            case AGREES -> {
+                agreed[replica] = Math.max(agreed[replica], tip.height());
+                differing.clear(replica);
+            }
+            case DIFFERS -> differing.set(replica);
+            case UNKNOWN -> {}
+        }
+    }
+
+    private long reachedByMajority(long[] values) {
+        long[] sorted = Arrays.copyOf(values, node.topology().voting());
+        Arrays.sort(sorted);
+        return sorted[sorted.length - node.topology().majority()];
+    }
+}

@@ -1,0 +1,183 @@
+package dev.stillframe.core.group.certify;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.runtime.frame.Horizon;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's pulses, for one term, and what their echoes show: that a majority still followed it afterwards. A pulse
+ * rides on whatever else goes to a follower. One goes by itself only to a follower that others read from, and to the few
+ * whose echo is needed at once.
+ */
+final class Pulses {
+    private static final long LONG_AGO = Long.MIN_VALUE / 4;
+    /** How long the followers that were asked for an echo have, before all are asked. */
+    private static final long ECHO_MICROS = 6_000;
+
+    private static final class Follower {
+        @Nullable
+        Report report;
+
+        long reportedAt;
+        /** When it first reported its tip, which tells the quick from the slow. */
+        long reachedAt;
+
+        long echo = LONG_AGO;
+        /** The follower's time in a report, which is confirmed once a pulse from after {@link #pendingSince} is echoed. */
+        long pendingAt = LONG_AGO;
+
+        long pendingSince;
+        long confirmedAt = LONG_AGO;
+        long toldAt;
+        long toldHeight;
+        boolean asked;
+
+        boolean isEager() {
+            return report != null && report.eager();
+        }
+
+        long height() {
+            return report == null ? -1 : report.tip().height();
+        }
+    }
+
+    private final Node node;
+    private final Ledger ledger;
+    private final Horizon horizon;
+    private final long term;
+    private final Follower[] followers = new Follower[Topology.MOST_REPLICAS];
+    private long followedAt = LONG_AGO;
+    /** A ledger that is being rebuilt goes back, and this does not. */
+    private long sealed;
+
+    private long tripMicros;
+    private long askedRoundAt;
+    private long askAllAt = Long.MAX_VALUE;
+
+    Pulses(Node node, Ledger ledger, Horizon horizon, long term) {
+        this.node = node;
+        this.ledger = ledger;
+        this.horizon = horizon;
+        this.term = term;
+        Arrays.setAll(followers, _ -> new Follower());
+    }
+
+    /** The followers that others read from, a bit for each. */
+    int eager() {
+        int eager = 0;
+        for (int replica = 0; replica < node.topology().replicas(); replica++) {
+            eager |= followers[replica].isEager() ? 1 << replica : 0;
+        }
+        return eager;
+    }
+
+    void receive(int replica, Report report) {
+        Follower follower = followers[replica];
+        if (follower.report != null && follower.report.start() != report.start()) {
+            follower.pendingAt = LONG_AGO;
+            follower.confirmedAt = LONG_AGO;
+        }
+        follower.reachedAt = report.tip().height() > follower.height() ? node.now() : follower.reachedAt;
+        follower.toldAt = report.eager() && !follower.isEager() ? 0 : follower.toldAt;
+        follower.report = report;
+        follower.reportedAt = node.now();
+        follower.echo = report.echo() > 0 ? Math.max(follower.echo, report.echo()) : follower.echo;
+        long before = followedAt;
+        countEchoes();
+        if (followedAt > before) {
+            tripMicros = node.now() - report.echo() - report.heldMicros();
+        }
+        if (follower.pendingAt == LONG_AGO) {
+            follower.pendingAt = report.askedAt();
+            follower.pendingSince = horizon.pulseAt();
+        }
+    }
+
+    /** A leader that is not {@code established} knows neither what was committed before it nor the time. */
+    void turn(boolean established) {
+        countEchoes();
+        AppliedBlock certified = ledger.certified();
+        sealed = Math.max(sealed, certified.stamp());
+        if (established && followedAt > LONG_AGO) {
+            horizon.contact(followedAt);
+            horizon.anchor(sealed, Math.min(followedAt, node.now()));
+        }
+        askForEchoes(certified.height());
+        for (int replica = 0; replica < node.topology().replicas(); replica++) {
+            Follower follower = followers[replica];
+            int peer = node.sibling(replica);
+            boolean awaited = follower.isEager()
+                    && follower.toldAt < horizon.certificateRoundAt()
+                    && follower.toldHeight < certified.height();
+            if (peer != node.self()
+                    && (follower.asked || awaited || node.outbox().isOpen(peer))) {
+                node.send(peer, pulseFor(follower, certified, established));
+                follower.toldAt = horizon.pulseAt();
+                follower.toldHeight = certified.height();
+            }
+            follower.asked = false;
+        }
+    }
+
+    /** The round trip of the last echo that completed a majority. */
+    long tripMicros() {
+        return tripMicros;
+    }
+
+    private void countEchoes() {
+        long[] echoes = new long[node.topology().voting()];
+        Arrays.setAll(
+                echoes, replica -> replica == node.settings().replica() ? horizon.pulseAt() : followers[replica].echo);
+        Arrays.sort(echoes);
+        followedAt = Math.max(followedAt, echoes[echoes.length - node.topology().majority()]);
+        horizon.followed(followedAt);
+        for (int replica = 0; replica < node.topology().replicas(); replica++) {
+            Follower follower = followers[replica];
+            if (follower.pendingAt != LONG_AGO && followedAt > follower.pendingSince) {
+                follower.confirmedAt = Math.max(follower.confirmedAt, follower.pendingAt);
+                follower.pendingAt = LONG_AGO;
+            }
+        }
+    }
+
+    /** Asks just enough followers: those that are up to date, and of them first the ones that get a pulse anyway. */
+    private void askForEchoes(long certifiedHeight) {
+        if (followedAt >= askedRoundAt) {
+            askAllAt = Long.MAX_VALUE;
+        }
+        boolean all = node.timers().isDue(askAllAt);
+        if (!all && askedRoundAt >= horizon.echoRoundAt()) {
+            return;
+        }
+        askedRoundAt = horizon.echoRoundAt();
+        askAllAt = all ? Long.MAX_VALUE : Math.min(askAllAt, node.now() + ECHO_MICROS);
+        node.timers().wakeAt(askAllAt);
+        Stream.of(followers)
+                .limit(node.topology().voting())
+                .filter(follower -> follower != followers[node.settings().replica()])
+                .sorted(Comparator.<Follower, Boolean>comparing(follower -> follower.height() < certifiedHeight)
+                        .thenComparing(follower -> !follower.isEager())
+                        .thenComparingLong(follower -> follower.reachedAt))
+                .limit(all ? Topology.MOST_REPLICAS : node.topology().majority() - 1)
+                .forEach(follower -> follower.asked = true);
+    }
+
+    private Pulse pulseFor(Follower follower, AppliedBlock certified, boolean established) {
+        Report report = established ? follower.report : null;
+        return new Pulse(
+                term,
+                Mark.of(certified),
+                sealed,
+                horizon.pulseAt(),
+                follower.asked,
+                report == null ? 0 : report.start(),
+                report == null ? LONG_AGO : follower.confirmedAt,
+                report == null ? LONG_AGO : report.askedAt() - Math.max(0, follower.reportedAt - followedAt));
+    }
+}

@@ -1,0 +1,89 @@
+package dev.stillframe.core.group.certify;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.Arrays;
+
+/**
+ * Finds out whether a slow leader is slow because of its own links. Every reply in the cluster waits for its seals, so it
+ * should then hand over. Nothing is measured while its followers answer promptly.
+ */
+public final class RoundTrips {
+    /** A leader's reach must be this much more than thrice a follower's. */
+    static final long SLOW_MICROS = 50_000;
+
+    private static final long UNKNOWN = Long.MAX_VALUE / 4;
+    private static final long SURVEY_MICROS = 150_000;
+    /** One pause of a collector moves no leader. */
+    private static final int SURVEYS_TO_LOSE = 3;
+    /** A group whose replicas are simply far apart is surveyed in bursts of this many, with a rest between. */
+    private static final int SURVEYS_IN_A_BURST = 8;
+
+    private static final long REST_MICROS = 5_000_000;
+
+    private final Node node;
+    /** By replica: the last round trip to it, and what it said of its own reach. */
+    private final long[] trips = new long[Topology.MOST_REPLICAS];
+
+    private final long[] reaches = new long[trips.length];
+    private long surveyAt;
+    private int surveys;
+    private int lost;
+
+    public RoundTrips(Node node) {
+        this.node = node;
+        forget();
+    }
+
+    public void receive(int from, Ping ping) {
+        if (ping.kind() == Ping.Kind.ECHO) {
+            trips[node.topology().replicaOf(from)] = Math.clamp(node.now() - ping.sentAt(), 0, UNKNOWN);
+            reaches[node.topology().replicaOf(from)] = Math.clamp(ping.reachMicros(), 0, UNKNOWN);
+            return;
+        }
+        node.send(from, new Ping(Ping.Kind.ECHO, ping.sentAt(), reachMicros()));
+        if (ping.kind() == Ping.Kind.SURVEY) {
+            pingSiblings(Ping.Kind.ASK);
+        }
+    }
+
+    /** {@code slow} is whether this replica leads, and its last pulse took long to be echoed by a majority. */
+    public void turn(boolean slow) {
+        if (!slow) {
+            lost = 0;
+        } else if (node.timers().isDue(surveyAt)) {
+            if (node.now() - surveyAt > SURVEY_MICROS) {
+                forget();
+            }
+            long best = Arrays.stream(reaches).min().orElseThrow();
+            lost = best != UNKNOWN && reachMicros() > 3 * best + SLOW_MICROS ? lost + 1 : 0;
+            surveyAt = node.now() + (++surveys % SURVEYS_IN_A_BURST == 0 && lost == 0 ? REST_MICROS : SURVEY_MICROS);
+            pingSiblings(Ping.Kind.SURVEY);
+        }
+    }
+
+    /** Whether some follower has for a while reached a majority far sooner than this leader. */
+    public boolean isOutrun() {
+        return lost >= SURVEYS_TO_LOSE;
+    }
+
+    private void forget() {
+        Arrays.fill(trips, UNKNOWN);
+        Arrays.fill(reaches, UNKNOWN);
+        trips[node.settings().replica()] = 0;
+    }
+
+    private long reachMicros() {
+        long[] sorted = Arrays.copyOf(trips, node.topology().voting());
+        Arrays.sort(sorted);
+        return sorted[node.topology().majority() - 1];
+    }
+
+    private void pingSiblings(Ping.Kind kind) {
+        for (int sibling : node.topology().nodesOf(node.group())) {
+            if (sibling != node.self()) {
+                node.send(sibling, new Ping(kind, node.now(), 0));
+            }
+        }
+    }
+}

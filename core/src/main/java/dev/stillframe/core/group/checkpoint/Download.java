@@ -1,0 +1,92 @@
+package dev.stillframe.core.group.checkpoint;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.state.ChunkReader;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The chunks of one offer, put back in order. Always {@code hashed <= released <= asked <= hashed + WINDOW}. */
+final class Download {
+    /** What became of one chunk on the worker. */
+    sealed interface Progress {}
+
+    record More() implements Progress {}
+
+    record Complete(Checkpoint checkpoint) implements Progress {}
+
+    record Damaged(String reason) implements Progress {}
+
+    final int source;
+    private final Manifest manifest;
+    private final Message.@Nullable Chunk[] early = new Message.Chunk[Transfer.WINDOW];
+    private int asked;
+    private int released;
+    private int hashed;
+
+    // These two belong to the worker.
+    private final ChunkReader reader = new ChunkReader();
+    private @Nullable Damaged damage;
+
+    Download(int source, Manifest manifest) {
+        this.source = source;
+        this.manifest = manifest;
+    }
+
+    /** Names the chunks that the window has newly made room for. */
+    void askMore(IntConsumer want) {
+        while (asked < manifest.chunks() && asked - hashed < Transfer.WINDOW) {
+            want.accept(asked++);
+        }
+    }
+
+    /** Names the chunks that were asked for and have not come. */
+    void askAgain(IntConsumer want) {
+        for (int index = released; index < asked; index++) {
+            if (early[index % early.length] == null) {
+                want.accept(index);
+            }
+        }
+    }
+
+    /** Keeps the chunk if it is one of those. */
+    boolean accept(Message.Chunk chunk) {
+        int slot = chunk.index() % early.length;
+        if (chunk.index() < released || chunk.index() >= asked || early[slot] != null) {
+            return false;
+        }
+        early[slot] = chunk;
+        return true;
+    }
+
+    /** The next chunk in order, if it has come. The caller has it {@link #read}, and then calls {@link #hashedOne}. */
+    Message.@Nullable Chunk release() {
+        Message.Chunk chunk = early[released % early.length];
+        if (chunk != null) {
+            early[released++ % early.length] = null;
+        }
+        return chunk;
+    }
+
+    void hashedOne() {
+        hashed++;
+    }
+
+    boolean isHashing() {
+        return hashed < released;
+    }
+
+    /** Runs on the worker, where an exception would stop the replica. */
+    Progress read(Message.Chunk chunk) {
+        if (damage != null) {
+            return damage;
+        }
+        try {
+            reader.read(new Decoder(chunk.bytes()));
+            return chunk.index() == manifest.chunks() - 1 ? new Complete(manifest.verify(reader)) : new More();
+        } catch (MalformedException e) {
+            damage = new Damaged(String.valueOf(e.getMessage()));
+            return damage;
+        }
+    }
+}

@@ -1,0 +1,204 @@
+package dev.stillframe.core.group.checkpoint;
+
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.runtime.host.Host;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The receiving side of a {@link Transfer}. An attempt asks peers until one offers, and then downloads from it. */
+final class Fetcher {
+    private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
+    private static final int NOBODY = -1;
+
+    /** How long a peer has to answer before the next is asked. A later offer is still taken. */
+    private static final long ASK_MICROS = 200_000;
+
+    /** The rest after a round in which every peer declined. */
+    private static final long REST_MICROS = 100_000;
+
+    // How long a source may be silent. It doubles each time that one is given up, so that a slow link gets through.
+    private static final long MIN_PATIENCE_MICROS = 1_000_000;
+    private static final long MAX_PATIENCE_MICROS = 8_000_000;
+
+    /** How often missing chunks are asked for within that time. */
+    private static final int TRIES = 8;
+
+    private final Settings settings;
+    private final Host host;
+    private final Transfer.Events events;
+
+    /** The peers that this round has yet to ask. */
+    private final ArrayDeque<Integer> round = new ArrayDeque<>();
+
+    private boolean fetching;
+    private long atLeastHeight;
+    private int avoided;
+    private long attempt;
+    private int asked = NOBODY;
+    private @Nullable Download download;
+    private long patienceMicros;
+    private int silentTries;
+    private long dueMicros;
+
+    Fetcher(Settings settings, Host host, Transfer.Events events) {
+        this.settings = settings;
+        this.host = host;
+        this.events = events;
+    }
+
+    boolean isFetching() {
+        return fetching;
+    }
+
+    boolean isDownloading() {
+        return download != null;
+    }
+
+    void fetch(long height, int replicaToAvoid) {
+        atLeastHeight = height;
+        avoided = replicaToAvoid;
+        if (!fetching) {
+            fetching = true;
+            patienceMicros = MIN_PATIENCE_MICROS;
+            round.clear();
+            attempt = host.random().nextLong();
+            askNext();
+        }
+    }
+
+    void stop() {
+        if (download != null) {
+            send(download.source, new Message.Close(attempt));
+        }
+        download = null;
+        fetching = false;
+    }
+
+    void offered(int replica, Message.Offer offer) {
+        boolean current = fetching && offer.attempt() == attempt;
+        if (current && download == null && offer.manifest().height() >= atLeastHeight) {
+            download = new Download(replica, offer.manifest());
+            progress(download);
+        } else if (!current || download == null || download.source != replica) {
+            send(replica, new Message.Close(offer.attempt()));
+        }
+    }
+
+    void declined(int replica, Message.Decline decline) {
+        if (!fetching || decline.attempt() != attempt) {
+            return;
+        }
+        if (download == null && replica == asked) {
+            moveOn();
+        } else if (download != null && replica == download.source) {
+            giveUp(download, "it no longer holds the snapshot");
+        }
+    }
+
+    void arrived(int replica, Message.Chunk chunk) {
+        Download current = download;
+        if (current == null || chunk.attempt() != attempt || replica != current.source || !current.accept(chunk)) {
+            return;
+        }
+        progress(current);
+        for (Message.Chunk next = current.release(); next != null; next = current.release()) {
+            Message.Chunk released = next;
+            host.bulkWorker().submit(() -> current.read(released), outcome -> hashed(current, outcome));
+        }
+    }
+
+    long turn() {
+        if (!fetching) {
+            return Long.MAX_VALUE;
+        }
+        long now = host.monotonicMicros();
+        if (now >= dueMicros) {
+            if (download == null) {
+                askNext();
+            } else {
+                retry(download);
+            }
+        }
+        return Math.max(0, dueMicros - now);
+    }
+
+    private void hashed(Download from, Download.Progress outcome) {
+        if (from != download) {
+            return;
+        }
+        switch (outcome) {
+            case Download.More _ -> {
+                from.hashedOne();
+                progress(from);
+            }
+            case Download.Damaged(String reason) -> giveUp(from, reason);
+            case Download.Complete(Checkpoint checkpoint) -> {
+                stop();
+                events.received(checkpoint);
+            }
+        }
+    }
+
+    private void progress(Download current) {
+        silentTries = 0;
+        dueMicros = host.monotonicMicros() + patienceMicros / TRIES;
+        current.askMore(index -> send(current.source, new Message.Want(attempt, index)));
+    }
+
+    private void retry(Download current) {
+        // While this replica's own worker is behind, the silence is not the source's fault.
+        if (!current.isHashing() && ++silentTries == TRIES) {
+            patienceMicros = Math.min(2 * patienceMicros, MAX_PATIENCE_MICROS);
+            giveUp(current, "it has gone silent");
+        } else {
+            dueMicros = host.monotonicMicros() + patienceMicros / TRIES;
+            current.askAgain(index -> send(current.source, new Message.Want(attempt, index)));
+        }
+    }
+
+    private void giveUp(Download current, String reason) {
+        LOG.info("Fetching state from another peer than replica {}: {}", current.source, reason);
+        send(current.source, new Message.Close(attempt));
+        download = null;
+        attempt = host.random().nextLong();
+        moveOn();
+    }
+
+    private void moveOn() {
+        if (round.isEmpty()) {
+            asked = NOBODY;
+            dueMicros = host.monotonicMicros() + REST_MICROS;
+        } else {
+            askNext();
+        }
+    }
+
+    private void askNext() {
+        if (round.isEmpty()) {
+            startRound();
+        }
+        dueMicros = host.monotonicMicros() + ASK_MICROS;
+        if (!round.isEmpty()) {
+            asked = round.remove();
+            send(asked, new Message.Open(attempt, atLeastHeight));
+        }
+    }
+
+    /** Starts after this replica's own index, so that replicas which fetch at once spread over their peers. */
+    private void startRound() {
+        int voting = settings.topology().voting();
+        for (int step = 1; step <= voting; step++) {
+            round.add((settings.replica() + step) % voting);
+        }
+        round.remove((Integer) settings.replica());
+        if (round.remove(avoided)) {
+            round.add(avoided);
+        }
+    }
+
+    private void send(int replica, Message message) {
+        events.send(replica, message.encode());
+    }
+}

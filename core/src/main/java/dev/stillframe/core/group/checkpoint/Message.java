@@ -1,0 +1,59 @@
+package dev.stillframe.core.group.checkpoint;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.state.Chunks;
+import dev.stillframe.core.group.state.Snapshot;
+
+/** What the two sides of a transfer say. Each message names the attempt, a random number that the receiver draws. */
+sealed interface Message {
+    /** The receiver asks a peer to pin its newest state. */
+    record Open(long attempt, long atLeastHeight) implements Message {}
+
+    /** The peer has pinned this. */
+    record Offer(long attempt, Manifest manifest) implements Message {}
+
+    /** The peer has nothing pinned for this attempt, and won't pin anything now. */
+    record Decline(long attempt) implements Message {}
+
+    record Want(long attempt, int index) implements Message {}
+
+    record Chunk(long attempt, int index, byte[] bytes) implements Message {
+        static Chunk of(long attempt, int index, Snapshot state) {
+            Encoder out = new Encoder((int) Math.min(state.bytes(), Chunks.CHUNK_BYTES));
+            Chunks.write(state, index, out);
+            return new Chunk(attempt, index, out.toBytes());
+        }
+    }
+
+    /** The receiver needs the pin no more. */
+    record Close(long attempt) implements Message {}
+
+    long attempt();
+
+    default Encoder encode() {
+        Encoder out = new Encoder().i64(attempt());
+        return switch (this) {
+            case Open open -> out.u8(0).varint(open.atLeastHeight());
+            case Offer offer -> offer.manifest().write(out.u8(1));
+            case Decline _ -> out.u8(2);
+            case Want want -> out.u8(3).varint(want.index());
+            case Chunk chunk -> out.u8(4).varint(chunk.index()).bytes(chunk.bytes());
+            case Close _ -> out.u8(5);
+        };
+    }
+
+    static Message decode(Decoder in) {
+        long attempt = in.i64();
+        return switch (in.u8()) {
+            case 0 -> new Open(attempt, in.varint());
+            case 1 -> new Offer(attempt, Manifest.read(in));
+            case 2 -> new Decline(attempt);
+            case 3 -> new Want(attempt, in.below(Integer.MAX_VALUE));
+            case 4 -> new Chunk(attempt, in.below(Integer.MAX_VALUE), in.bytes());
+            case 5 -> new Close(attempt);
+            default -> throw new MalformedException("a state transfer message has an unknown tag");
+        };
+    }
+}

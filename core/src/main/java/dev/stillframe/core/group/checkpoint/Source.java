@@ -1,0 +1,105 @@
+package dev.stillframe.core.group.checkpoint;
+
+import dev.stillframe.core.group.state.Chunks;
+import dev.stillframe.core.runtime.host.Host;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The sending side of a {@link Transfer}. */
+final class Source {
+    /** A pinned snapshot keeps all that has been overwritten since, so there are few, and a silent one goes. */
+    static final int MAX_PINS = 2;
+
+    static final long PIN_MICROS = 10_000_000;
+
+    /** How long a pin must have been silent to make way for a new one. */
+    private static final long YIELD_MICROS = 2_000_000;
+
+    private static final class Pin {
+        final long attempt;
+        final Checkpoint checkpoint;
+        final Set<Integer> encoding = new HashSet<>();
+        long usedMicros;
+
+        Pin(long attempt, Checkpoint checkpoint, long usedMicros) {
+            this.attempt = attempt;
+            this.checkpoint = checkpoint;
+            this.usedMicros = usedMicros;
+        }
+    }
+
+    private final Host host;
+    private final Transfer.Events events;
+    private final List<Pin> pins = new ArrayList<>();
+
+    Source(Host host, Transfer.Events events) {
+        this.host = host;
+        this.events = events;
+    }
+
+    void open(int replica, Message.Open open) {
+        Pin pin = find(open.attempt());
+        if (pin == null) {
+            pin = pin(open);
+        }
+        Message reply = pin == null
+                ? new Message.Decline(open.attempt())
+                : new Message.Offer(open.attempt(), Manifest.of(pin.checkpoint));
+        events.send(replica, reply.encode());
+    }
+
+    void want(int replica, Message.Want want) {
+        Pin pin = find(want.attempt());
+        if (pin == null || want.index() >= Chunks.count(pin.checkpoint.state())) {
+            events.send(replica, new Message.Decline(want.attempt()).encode());
+            return;
+        }
+        pin.usedMicros = host.monotonicMicros();
+        if (pin.encoding.size() < Transfer.WINDOW && pin.encoding.add(want.index())) {
+            host.bulkWorker()
+                    .submit(
+                            () -> Message.Chunk.of(pin.attempt, want.index(), pin.checkpoint.state())
+                                    .encode(),
+                            chunk -> {
+                                pin.encoding.remove(want.index());
+                                events.send(replica, chunk);
+                            });
+        }
+    }
+
+    void close(Message.Close close) {
+        pins.removeIf(pin -> pin.attempt == close.attempt());
+    }
+
+    long turn() {
+        if (pins.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long now = host.monotonicMicros();
+        pins.removeIf(pin -> now - pin.usedMicros >= PIN_MICROS);
+        return pins.stream()
+                .mapToLong(pin -> pin.usedMicros + PIN_MICROS - now)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private @Nullable Pin pin(Message.Open open) {
+        long now = host.monotonicMicros();
+        if (pins.size() == MAX_PINS && !pins.removeIf(pin -> now - pin.usedMicros >= YIELD_MICROS)) {
+            return null;
+        }
+        Checkpoint checkpoint = events.offer();
+        if (checkpoint == null || checkpoint.height() < open.atLeastHeight()) {
+            return null;
+        }
+        pins.add(new Pin(open.attempt(), checkpoint, now));
+        return pins.getLast();
+    }
+
+    private @Nullable Pin find(long attempt) {
+        return pins.stream().filter(pin -> pin.attempt == attempt).findAny().orElse(null);
+    }
+}

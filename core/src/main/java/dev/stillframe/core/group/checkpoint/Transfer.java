@@ -1,0 +1,76 @@
+package dev.stillframe.core.group.checkpoint;
+
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.host.Host;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams state between the replicas of a group. The receiver asks for each chunk, and asks again for what is lost, so
+ * the sender keeps nothing but a pinned snapshot. The replica's thread calls this, and the bulk worker encodes, decodes
+ * and hashes.
+ */
+public final class Transfer {
+    /** The chunks that are asked for and not yet hashed. It bounds both sides' memory and the link's queue. */
+    static final int WINDOW = 8;
+
+    /** The replica's side. All are called on its thread. */
+    public interface Events {
+        void send(int replica, Encoder message);
+
+        /** The newest certified state in memory, or null if this replica cannot serve one. */
+        @Nullable
+        Checkpoint offer();
+
+        /** Ends a fetch. The root hash is verified, and nothing is on disk yet. */
+        void received(Checkpoint checkpoint);
+    }
+
+    private final Source source;
+    private final Fetcher fetcher;
+
+    public Transfer(Settings settings, Host host, Events events) {
+        source = new Source(host, events);
+        fetcher = new Fetcher(settings, host, events);
+    }
+
+    /**
+     * Asks the peers in turn until one has served a state of at least this height. {@code replicaToAvoid}, or -1 for
+     * none, is asked last. Calling again changes whom to ask for what, but lets a download that has begun finish, so the
+     * state that arrives may be older than the last call asked for.
+     */
+    public void fetch(long atLeastHeight, int replicaToAvoid) {
+        fetcher.fetch(atLeastHeight, replicaToAvoid);
+    }
+
+    public void cancel() {
+        fetcher.stop();
+    }
+
+    public boolean isFetching() {
+        return fetcher.isFetching();
+    }
+
+    /** Whether a peer has offered its state, and the chunks are on their way. */
+    public boolean isDownloading() {
+        return fetcher.isDownloading();
+    }
+
+    /** Takes one message from a peer. */
+    public void receive(int replica, Decoder message) {
+        switch (Message.decode(message)) {
+            case Message.Open open -> source.open(replica, open);
+            case Message.Want want -> source.want(replica, want);
+            case Message.Close close -> source.close(close);
+            case Message.Offer offer -> fetcher.offered(replica, offer);
+            case Message.Decline decline -> fetcher.declined(replica, decline);
+            case Message.Chunk chunk -> fetcher.arrived(replica, chunk);
+        }
+    }
+
+    /** Runs the timers, and returns the microseconds until the next, or {@link Long#MAX_VALUE} if there is none. */
+    public long turn() {
+        return Math.min(source.turn(), fetcher.turn());
+    }
+}

@@ -1,0 +1,144 @@
+package dev.stillframe.core.group.consensus;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.consensus.Message.Ballot;
+import dev.stillframe.core.group.consensus.Message.VoteRequest;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers votes, or pre-votes, which change nobody's term and so can go on for as long as it takes. */
+final class Campaign implements Role {
+    private final RaftMember member;
+    private final Waiver waiver;
+    private final boolean preVote;
+    private final long nonce;
+    private final long startedMicros;
+    private final long expiresMicros;
+    private final @Nullable Ballot[] ballots;
+    private long askMicros;
+
+    private Campaign(RaftMember member, Waiver waiver, boolean preVote, long expiresMicros) {
+        this.member = member;
+        this.waiver = waiver;
+        this.preVote = preVote;
+        this.nonce = member.drawNonce();
+        this.startedMicros = member.nowMicros();
+        this.expiresMicros = expiresMicros;
+        this.ballots = new Ballot[Topology.MOST_REPLICAS];
+    }
+
+    static Campaign forPreVotes(RaftMember member, Waiver waiver) {
+        return new Campaign(member, waiver, true, Long.MAX_VALUE);
+    }
+
+    /** Enters the next term, and votes for itself. */
+    static Campaign forVotes(RaftMember member, Waiver waiver, long waitMicros) {
+        Campaign campaign = new Campaign(member, waiver, false, member.nowMicros() + waitMicros);
+        member.log.setVote(member.log.vote().atLeast(member.term() + 1).castFor(campaign.nonce));
+        return campaign;
+    }
+
+    boolean isPreVote() {
+        return preVote;
+    }
+
+    @Override
+    public int leader() {
+        return RaftMember.NOBODY;
+    }
+
+    @Override
+    public boolean isLoyal() {
+        return false;
+    }
+
+    @Override
+    public boolean hasExpired() {
+        // While its own vote is being written, the others are likely still writing theirs.
+        return member.nowMicros() >= expiresMicros && member.log.isVoteDurable();
+    }
+
+    void receive(int replica, Ballot ballot) {
+        if (ballot.campaign() == nonce) {
+            ballots[replica] = ballot;
+        }
+    }
+
+    boolean isWon() {
+        Quorum quorum = new Quorum(member.voting());
+        quorum.add(member.self, member.standing());
+        boolean refused = false;
+        for (int replica = 0; replica < member.voting(); replica++) {
+            Ballot ballot = ballots[replica];
+            if (ballot != null && ballot.granted()) {
+                quorum.add(replica, ballot.standing());
+            }
+            refused |= ballot != null && !ballot.granted();
+        }
+        // An override may lose entries, so it first gives any replica with a better log the time to object.
+        boolean unopposed = !preVote || (!refused && member.nowMicros() - startedMicros >= Timing.ELECTION_MICROS);
+        return (preVote || member.log.isVoteDurable())
+                && ((quorum.isReached() && !mayBeOutdated())
+                        || (waiver.isActive() && quorum.isMajority() && unopposed));
+    }
+
+    /**
+     * One or two voters, of which one may have an old disk, cannot tell that their group has not given out more votes since.
+     * The replicas that would have got those can, and an answer brings its sender's epoch.
+     */
+    private boolean mayBeOutdated() {
+        return IntStream.range(0, member.voting()).anyMatch(voter -> standing(voter) != Standing.JOINED)
+                && IntStream.range(member.voting(), asked()).anyMatch(other -> ballots[other] == null);
+    }
+
+    /** The replicas below this number are asked. */
+    private int asked() {
+        return preVote && member.voting() <= 2 ? member.replicas() : member.voting();
+    }
+
+    @Override
+    public long turn() {
+        if (member.nowMicros() >= askMicros) {
+            askMicros = member.nowMicros() + Timing.ASK_AGAIN_MICROS;
+            VoteRequest request = new VoteRequest(
+                    member.term(),
+                    nonce,
+                    preVote,
+                    waiver.isOrderedHere(),
+                    member.entries.lastIndex(),
+                    member.entries.lastTerm());
+            for (int replica = 0; replica < asked(); replica++) {
+                if (replica != member.self) {
+                    member.send(replica, request);
+                }
+            }
+        }
+        return member.log.isVoteDurable() ? Math.min(askMicros, expiresMicros) : askMicros;
+    }
+
+    @Override
+    public String waitingFor() {
+        return "it is trying to elect a leader, which after restarts or lost disks takes more than a bare majority"
+                + clause("no answer from", member.names(asked(), each -> each != member.self && ballots[each] == null))
+                + clause("refused by", member.names(this::hasRefused))
+                + clause("restarted:", member.names(each -> standing(each) == Standing.RETURNED))
+                + clause("empty or damaged disk:", member.names(each -> standing(each) == Standing.BLANK));
+    }
+
+    private boolean hasRefused(int replica) {
+        Ballot ballot = ballots[replica];
+        return ballot != null && !ballot.granted();
+    }
+
+    private @Nullable Standing standing(int replica) {
+        if (replica == member.self) {
+            return member.standing();
+        }
+        Ballot ballot = ballots[replica];
+        return ballot == null ? null : ballot.standing();
+    }
+
+    private static String clause(String label, String names) {
+        return names.isEmpty() ? "" : "; " + label + " " + names;
+    }
+}

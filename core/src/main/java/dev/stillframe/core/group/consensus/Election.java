@@ -1,0 +1,215 @@
+package dev.stillframe.core.group.consensus;
+
+import dev.stillframe.core.group.consensus.Message.Ack;
+import dev.stillframe.core.group.consensus.Message.Append;
+import dev.stillframe.core.group.consensus.Message.Ballot;
+import dev.stillframe.core.group.consensus.Message.Rejection;
+import dev.stillframe.core.group.consensus.Message.TakeOver;
+import dev.stillframe.core.group.consensus.Message.VoteRequest;
+import dev.stillframe.core.group.log.Vote;
+
+/** Moves a replica from term to term and from role to role, casts its votes, and passes other messages to its role. */
+final class Election {
+    private static final int MAX_DOUBLINGS = 5;
+
+    private final RaftMember member;
+    private final Waiver waiver;
+    private Role role;
+    private long announcedTerm;
+
+    /** Campaigns that this replica has run or voted in since it last knew a leader. */
+    private int fruitlessCampaigns;
+
+    /** It has made way for another's pre-vote. Only once a term, in case the other can send but not hear. */
+    private boolean madeWay;
+
+    /** The candidate that gets this term's vote once it is on disk. */
+    private int owedBallot = RaftMember.NOBODY;
+
+    /** The furthest that this term's leader has said it has committed. */
+    private long leaderCommitIndex;
+
+    private long leaderCommitTerm;
+
+    Election(RaftMember member) {
+        this.member = member;
+        this.waiver = new Waiver(member);
+        this.announcedTerm = member.term();
+        this.role = new Following(
+                member, RaftMember.NOBODY, member.self == member.preferred() ? 0 : Timing.ELECTION_MICROS);
+    }
+
+    Role role() {
+        return role;
+    }
+
+    void receive(int from, Message message) {
+        observeTerm(message.term());
+        boolean current = message.term() == member.term();
+        switch (message) {
+            case Append append when current -> follow(from, append);
+            // A ballot for no campaign: it tells a deposed leader the term, and can be mistaken for nothing else.
+            case Append _ -> answer(from, Vote.NOBODY, false);
+            case Ack ack -> {
+                if (current && role instanceof Leadership leadership) {
+                    leadership.follower(from).receive(ack);
+                    leadership.commit();
+                }
+            }
+            case Rejection rejection -> {
+                if (current && role instanceof Leadership leadership) {
+                    leadership.follower(from).receive(rejection);
+                }
+            }
+            case VoteRequest request when !current -> answer(from, request.campaign(), false);
+            case VoteRequest request when request.preVote() -> preVote(from, request);
+            case VoteRequest request -> vote(from, request);
+            case Ballot ballot -> {
+                if (current && role instanceof Campaign campaign) {
+                    campaign.receive(from, ballot);
+                }
+            }
+            case TakeOver _ -> {
+                if (current && role.leader() == from && !member.isAbstaining()) {
+                    campaign();
+                }
+            }
+        }
+    }
+
+    void observeTerm(long term) {
+        if (term > member.term()) {
+            member.log.setVote(member.log.vote().atLeast(term));
+            owedBallot = RaftMember.NOBODY;
+            standBy();
+        }
+    }
+
+    /** Gives up its role, and waits a little for a leader. */
+    void standBy() {
+        become(new Following(member, RaftMember.NOBODY, patienceMicros()));
+    }
+
+    void force() {
+        if (!role.isLoyal()) {
+            waiver.order();
+            become(Campaign.forPreVotes(member, waiver));
+        }
+    }
+
+    /** Returns when it next needs a turn. */
+    long turn() {
+        if (owedBallot != RaftMember.NOBODY && member.log.isVoteDurable()) {
+            answer(owedBallot, member.log.vote().campaign(), true);
+            owedBallot = RaftMember.NOBODY;
+            postponeCampaign(Timing.CAMPAIGN_MICROS + patienceMicros());
+        }
+        boolean mayCampaign = !member.isAbstaining() && !member.isDiskStalled() && member.log.isVoteDurable();
+        if (role instanceof Campaign && member.isAbstaining()) {
+            standBy();
+        } else if (role.hasExpired()) {
+            if (mayCampaign && !(role instanceof Leadership)) {
+                become(Campaign.forPreVotes(member, waiver));
+            } else {
+                standBy();
+            }
+        }
+        if (role instanceof Campaign campaign && campaign.isWon()) {
+            if (campaign.isPreVote()) {
+                campaign();
+            } else {
+                become(new Leadership(member, waiver.isActive()));
+            }
+        }
+        return role.turn();
+    }
+
+    private void follow(int leader, Append append) {
+        // One that a later append has overtaken may have been on its way for long, and is no sign that its sender
+        // lives.
+        boolean overtaken = append.term() == leaderCommitTerm && append.commitIndex() < leaderCommitIndex;
+        if (!overtaken) {
+            leaderCommitTerm = append.term();
+            leaderCommitIndex = append.commitIndex();
+        }
+        if (role.leader() == RaftMember.NOBODY && !overtaken) {
+            become(new Following(member, leader, Timing.ELECTION_MICROS));
+        }
+        if (role instanceof Following following && following.leader() == leader) {
+            if (!overtaken) {
+                following.renewLoyalty(append.patienceMicros());
+            }
+            following.receive(append);
+        }
+    }
+
+    private void preVote(int candidate, VoteRequest request) {
+        if (request.override() && !role.isLoyal()) {
+            waiver.hearOf();
+        }
+        int comparison = member.compareLog(request.lastIndex(), request.lastTerm());
+        boolean voting = owedBallot != RaftMember.NOBODY || (role instanceof Campaign own && !own.isPreVote());
+        boolean granted = comparison >= 0 && !role.isLoyal() && !voting;
+        answer(candidate, request.campaign(), granted);
+        if (granted && !madeWay && !waiver.isActive()) {
+            if (role instanceof Following) {
+                madeWay = true;
+                postponeCampaign(Timing.CAMPAIGN_MICROS);
+            } else if (comparison > 0 || member.rank(candidate) < member.rank(member.self)) {
+                madeWay = true;
+                standBy();
+            }
+        }
+    }
+
+    private void vote(int candidate, VoteRequest request) {
+        Vote vote = member.log.vote();
+        boolean free = vote.campaign() == Vote.NOBODY && role.leader() == RaftMember.NOBODY;
+        if (free && member.compareLog(request.lastIndex(), request.lastTerm()) >= 0) {
+            member.log.setVote(vote.castFor(request.campaign()));
+            fruitlessCampaigns++;
+            owedBallot = candidate;
+            standBy();
+        } else if (vote.campaign() != request.campaign()) {
+            answer(candidate, request.campaign(), false);
+        } else if (member.log.isVoteDurable()) {
+            answer(candidate, request.campaign(), true);
+        }
+    }
+
+    private void answer(int candidate, long campaign, boolean granted) {
+        member.send(candidate, new Ballot(member.term(), campaign, member.standing(), granted));
+    }
+
+    private void campaign() {
+        fruitlessCampaigns++;
+        owedBallot = RaftMember.NOBODY;
+        become(Campaign.forVotes(member, waiver, patienceMicros()));
+    }
+
+    private void postponeCampaign(long waitMicros) {
+        if (role instanceof Following following) {
+            following.postpone(waitMicros);
+        }
+    }
+
+    /** Grows until it outlasts the slowest disks and links, and is random to break ties. */
+    private long patienceMicros() {
+        long micros = Timing.CAMPAIGN_MICROS << Math.clamp(fruitlessCampaigns - 1L, 0, MAX_DOUBLINGS);
+        return micros + member.randomMicros(micros / 2);
+    }
+
+    private void become(Role next) {
+        boolean changed = next.leader() != role.leader() || member.term() != announcedTerm;
+        role = next;
+        announcedTerm = member.term();
+        madeWay &= !changed;
+        if (next.leader() != RaftMember.NOBODY) {
+            fruitlessCampaigns = 0;
+            waiver.end();
+        }
+        if (changed) {
+            member.events.leaderChanged();
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package dev.stillframe.core.group.consensus;
+
+import dev.stillframe.core.group.consensus.Message.Ack;
+import dev.stillframe.core.group.consensus.Message.Append;
+import dev.stillframe.core.group.consensus.Message.Rejection;
+import dev.stillframe.core.group.log.Entries;
+import dev.stillframe.core.group.log.Slice;
+
+/** Copies one leader's log, or waits to hear of a leader. */
+final class Following implements Role {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final RaftMember member;
+    private final Entries entries;
+    private final int leader;
+
+    private long expiresMicros;
+    private long loyalUntilMicros;
+    private long suspectUntilMicros;
+
+    private long round;
+
+    /** The log is known to be the leader's up to here, though perhaps not yet synced. */
+    private long matchIndex;
+
+    private long ackedIndex;
+    private long ackDueMicros = NEVER;
+    private boolean needsCheckpoint;
+    private boolean diverged;
+
+    Following(RaftMember member, int leader, long waitMicros) {
+        this.member = member;
+        this.entries = member.entries;
+        this.leader = leader;
+        postpone(waitMicros);
+    }
+
+    @Override
+    public int leader() {
+        return leader;
+    }
+
+    @Override
+    public boolean isLoyal() {
+        return member.nowMicros() < loyalUntilMicros;
+    }
+
+    @Override
+    public boolean hasExpired() {
+        return member.nowMicros() >= expiresMicros;
+    }
+
+    /** Puts off campaigning for at least {@code waitMicros}, and then until this replica's place in the line. */
+    void postpone(long waitMicros) {
+        int rank = member.rank(member.self);
+        int ahead = leader != RaftMember.NOBODY && member.rank(leader) < rank ? rank - 1 : rank;
+        expiresMicros = Math.max(expiresMicros, member.nowMicros() + waitMicros + ahead * Timing.STAGGER_MICROS);
+    }
+
+    /** The link to the leader broke. If the leader lives, the other followers stay loyal and nothing comes of this. */
+    void suspectLeader() {
+        if (isLoyal()) {
+            loyalUntilMicros = 0;
+            expiresMicros = 0;
+            postpone(Timing.STAGGER_MICROS / 3);
+            // What a dead leader sent may still be arriving.
+            suspectUntilMicros = member.nowMicros() + Timing.HEARTBEAT_MICROS / 2;
+        }
+    }
+
+    void renewLoyalty(long patienceMicros) {
+        long now = member.nowMicros();
+        if (now >= suspectUntilMicros) {
+            long extraMicros = patienceMicros - (member.busy ? Timing.HASTE_MICROS : 0);
+            loyalUntilMicros = now + Timing.LOYALTY_MICROS + extraMicros;
+            expiresMicros = 0;
+            postpone(Timing.ELECTION_MICROS + extraMicros);
+        }
+    }
+
+    void receive(Append append) {
+        round = Math.max(round, append.round());
+        Slice slice = append.slice();
+        if (entries.holds(slice.previousIndex(), slice.previousTerm())) {
+            accept(append);
+        } else if (slice.previousIndex() < entries.startIndex()) {
+            reject(append, member.commitIndex, member.term());
+        } else if (slice.previousIndex() <= member.commitIndex) {
+            diverged = true;
+        } else {
+            long index = Math.max(member.commitIndex, entries.lastAtMost(slice.previousIndex(), slice.previousTerm()));
+            reject(append, index, entries.termAt(index));
+            if (append.compacted()) {
+                needsCheckpoint = true;
+                member.events.needsCheckpoint(slice.previousIndex());
+            }
+        }
+    }
+
+    private void accept(Append append) {
+        Slice slice = append.slice();
+        int known = 0;
+        while (known < slice.size() && entries.holds(slice.previousIndex() + known + 1, slice.terms()[known])) {
+            known++;
+        }
+        long firstNew = slice.previousIndex() + known + 1;
+        boolean replaces = known < slice.size() && firstNew <= entries.lastIndex();
+        if (replaces && firstNew <= Math.max(member.commitIndex, matchIndex)) {
+            diverged = true;
+            return;
+        }
+        if (replaces) {
+            member.log.dropAfter(firstNew - 1);
+        }
+        for (int i = known; i < slice.size(); i++) {
+            member.log.append(slice.terms()[i], slice.payloads()[i]);
+        }
+        needsCheckpoint = false;
+        diverged = false;
+        matchIndex = Math.max(matchIndex, slice.lastIndex());
+        member.commitIndex = Math.max(member.commitIndex, Math.min(append.commitIndex(), matchIndex));
+        if (append.welcome() == member.nonce()) {
+            member.join();
+        }
+        // New entries are answered by their sync. If that is slow, the leader still hears that this replica lives.
+        long delayMicros = known < slice.size() ? Timing.HEARTBEAT_MICROS : 0;
+        ackDueMicros = Math.min(ackDueMicros, member.nowMicros() + delayMicros);
+        if (replaces) {
+            member.events.truncated(firstNew);
+        }
+    }
+
+    private void reject(Append append, long maxIndex, long maxTerm) {
+        member.send(leader, new Rejection(member.term(), member.receipt(append.round()), maxIndex, maxTerm));
+    }
+
+    @Override
+    public long turn() {
+        long index = Math.min(matchIndex, member.log.durableIndex());
+        if (index > ackedIndex || member.nowMicros() >= ackDueMicros) {
+            member.send(leader, new Ack(member.term(), member.receipt(round), index));
+            ackedIndex = index;
+            ackDueMicros = NEVER;
+        }
+        return Math.min(expiresMicros, ackDueMicros);
+    }
+
+    boolean hasDiverged() {
+        return diverged;
+    }
+
+    @Override
+    public String waitingFor() {
+        if (leader == RaftMember.NOBODY) {
+            return member.isAbstaining()
+                    ? "it is waiting for another replica to lead"
+                    : "it is waiting for an election";
+        }
+        if (diverged) {
+            return "it holds committed entries that the leader " + member.name(leader)
+                    + " lacks, as after a forced election; move its data folder away and start it again";
+        }
+        return needsCheckpoint
+                ? "it is catching up from a checkpoint, since the log of " + member.name(leader)
+                        + " does not reach back far enough"
+                : "it is catching up with " + member.name(leader) + ", and counts toward no majority until then";
+    }
+}

@@ -1,0 +1,125 @@
+package dev.stillframe.core.group.consensus;
+
+import dev.stillframe.core.group.consensus.Message.TakeOver;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a leader should pass on the lead, and does it: stop proposing, let all commit, then tell the heir. */
+final class Handover {
+    private static final int MAX_DOUBLINGS = 5;
+
+    private final RaftMember member;
+    private final List<Progress> followers;
+
+    private boolean underWay;
+    private int wanted = RaftMember.NOBODY;
+    private long deadlineMicros;
+    private long tellMicros;
+    private int failures;
+    private boolean givenUp;
+
+    /** Since when a better leader has kept up, and no handover has failed. */
+    private long steadySinceMicros;
+
+    Handover(RaftMember member, List<Progress> followers) {
+        this.member = member;
+        this.followers = followers;
+        this.steadySinceMicros = member.nowMicros();
+    }
+
+    boolean isUnderWay() {
+        return underWay;
+    }
+
+    /** Whether an abstaining leader found no heir, and should just step down. */
+    boolean hasGivenUp() {
+        return givenUp;
+    }
+
+    /** Hands over to a replica, or for {@link RaftMember#NOBODY} to the best, if there is one that can lead. */
+    private void begin(int replica) {
+        if (!underWay
+                && replica != member.self
+                && (replica != RaftMember.NOBODY || member.isAbstaining() || best() != null)) {
+            underWay = true;
+            wanted = replica;
+            deadlineMicros = member.nowMicros() + Timing.HANDOVER_MICROS;
+        }
+    }
+
+    void turn() {
+        long now = member.nowMicros();
+        if (underWay && now >= deadlineMicros) {
+            underWay = false;
+            givenUp = member.isAbstaining();
+            failures++;
+            steadySinceMicros = now;
+        }
+        Progress better = better();
+        if (better == null) {
+            steadySinceMicros = now;
+        }
+        long backOffMicros = Timing.HAND_BACK_MICROS << Math.min(failures, MAX_DOUBLINGS);
+        if (member.isAbstaining()
+                || (isOutrunByFollowers() && (failures == 0 || now - deadlineMicros >= backOffMicros))) {
+            begin(RaftMember.NOBODY);
+        } else if (better != null && now - steadySinceMicros >= backOffMicros) {
+            begin(better.replica);
+        }
+        if (underWay && now >= tellMicros) {
+            tellHeir();
+        }
+    }
+
+    /** The preferred replica if it is willing, or else, in a reader's place, any willing one that is no reader. */
+    private @Nullable Progress better() {
+        Progress found = null;
+        for (Progress follower : followers) {
+            boolean suits = member.isReader(member.self)
+                    ? !member.isReader(follower.replica)
+                    : follower.replica == member.preferred();
+            if (suits
+                    && follower.readiness() == Readiness.WILLING
+                    && (found == null || member.rank(follower.replica) < member.rank(found.replica))) {
+                found = follower;
+            }
+        }
+        return found;
+    }
+
+    /** A stall that all the disks share is no reason to move. */
+    private boolean isOutrunByFollowers() {
+        return member.isDiskStalled()
+                && member.commitIndex > member.log.durableIndex()
+                && followers.stream().anyMatch(follower -> follower.readiness() == Readiness.WILLING);
+    }
+
+    private void tellHeir() {
+        Progress heir = wanted == RaftMember.NOBODY ? best() : find(wanted);
+        long lastIndex = member.entries.lastIndex();
+        if (heir != null && heir.matchIndex() == lastIndex && member.commitIndex == lastIndex) {
+            member.send(heir.replica, new TakeOver(member.term()));
+            tellMicros = member.nowMicros() + Timing.CAMPAIGN_MICROS;
+        }
+    }
+
+    private @Nullable Progress best() {
+        return followers.stream()
+                .filter(follower -> follower.readiness() != Readiness.UNAVAILABLE)
+                .max(Comparator.comparing(Progress::readiness)
+                        .thenComparing(follower -> !member.isReader(follower.replica))
+                        .thenComparingLong(Progress::matchIndex)
+                        .thenComparingInt(follower -> -member.rank(follower.replica)))
+                .orElse(null);
+    }
+
+    private @Nullable Progress find(int replica) {
+        for (Progress follower : followers) {
+            if (follower.replica == replica) {
+                return follower;
+            }
+        }
+        return null;
+    }
+}

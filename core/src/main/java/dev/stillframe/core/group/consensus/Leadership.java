@@ -1,0 +1,163 @@
+package dev.stillframe.core.group.consensus;
+
+import dev.stillframe.core.group.log.Entries;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Leads for one term: replicates, commits, and lets returning replicas join. */
+final class Leadership implements Role {
+    private static final byte[] EMPTY = {};
+
+    private final Handover handover;
+    private final Thrift thrift;
+    private final RaftMember member;
+    private final Entries entries;
+    private final List<Progress> followers = new ArrayList<>();
+    private final long firstIndex;
+    private final long electedMicros;
+
+    /** Elected by an operator's override, and not yet backed by a real quorum. */
+    private boolean waived;
+
+    /** The first entry that this leader made under an epoch. */
+    private long markIndex;
+
+    private long markedEpoch;
+
+    Leadership(RaftMember member, boolean waived) {
+        this.member = member;
+        this.entries = member.entries;
+        this.waived = waived;
+        this.electedMicros = member.nowMicros();
+        regroup();
+        this.thrift = new Thrift(member, followers);
+        this.handover = new Handover(member, followers);
+        this.firstIndex = member.log.append(member.term(), EMPTY);
+        this.markedEpoch = member.epoch();
+        this.markIndex = firstIndex;
+    }
+
+    /** Takes on the replicas that the group has gained, and lets go of those that it has lost. */
+    void regroup() {
+        followers.removeIf(follower -> follower.replica >= member.replicas());
+        for (int replica = 0; replica < member.replicas(); replica++) {
+            if (replica != member.self && placeOf(replica) == followers.size()) {
+                followers.add(new Progress(member, replica));
+            }
+        }
+    }
+
+    /** A majority of that epoch knows of it and holds all that earlier ones committed, so the next may begin. */
+    long settledEpoch() {
+        return member.commitIndex >= markIndex && !waived ? markedEpoch : -1;
+    }
+
+    private int placeOf(int replica) {
+        return replica < member.self ? replica : replica - 1;
+    }
+
+    Progress follower(int replica) {
+        return followers.get(placeOf(replica));
+    }
+
+    @Override
+    public int leader() {
+        return member.self;
+    }
+
+    @Override
+    public boolean isLoyal() {
+        return true;
+    }
+
+    @Override
+    public boolean hasExpired() {
+        Quorum alive = new Quorum(member.voting());
+        alive.add(member.self, member.standing());
+        for (Progress follower : followers) {
+            if (follower.isAlive()) {
+                alive.add(follower.replica, follower.standing());
+            }
+        }
+        return handover.hasGivenUp()
+                || (member.nowMicros() - electedMicros >= Timing.QUORUM_MICROS && !suffices(alive));
+    }
+
+    void insistOn(int named) {
+        thrift.insistOn(named);
+    }
+
+    boolean acceptsProposals() {
+        return !handover.isUnderWay()
+                && !member.isAbstaining()
+                && entries.bytesBetween(member.commitIndex, entries.lastIndex()) < member.budget.uncommittedBytes();
+    }
+
+    /** Commits what a quorum holds, which need not include this replica: its own disk holds nobody up. */
+    void commit() {
+        commitIfHeld(member.log.durableIndex());
+        for (Progress follower : followers) {
+            commitIfHeld(follower.matchIndex());
+        }
+        if (member.standing() != Standing.JOINED
+                && Math.min(member.commitIndex, member.log.durableIndex()) >= firstIndex) {
+            member.join();
+        }
+    }
+
+    private void commitIfHeld(long index) {
+        if (index < firstIndex || index <= member.commitIndex) {
+            return;
+        }
+        Quorum holders = new Quorum(member.voting());
+        if (member.log.durableIndex() >= index) {
+            holders.add(member.self, member.standing());
+        }
+        for (Progress follower : followers) {
+            if (follower.matchIndex() >= index) {
+                holders.add(follower.replica, follower.standing());
+            }
+        }
+        if (suffices(holders)) {
+            member.commitIndex = index;
+            waived &= !holders.isReached();
+        }
+    }
+
+    private boolean suffices(Quorum quorum) {
+        return quorum.isReached() || (waived && quorum.isMajority());
+    }
+
+    @Override
+    public long turn() {
+        commit();
+        handover.turn();
+        if (markedEpoch != member.epoch() && !handover.isUnderWay()) {
+            markedEpoch = member.epoch();
+            markIndex = member.log.append(member.term(), EMPTY);
+        }
+        boolean heartbeatsDue = false;
+        for (Progress follower : followers) {
+            heartbeatsDue |= follower.isHeartbeatDue();
+            if (follower.joinIndex() > entries.lastIndex() && !handover.isUnderWay()) {
+                member.log.append(member.term(), EMPTY);
+            }
+        }
+        long nextMicros = thrift.turn();
+        for (Progress follower : followers) {
+            nextMicros = Math.min(
+                    nextMicros,
+                    follower.turn(heartbeatsDue, handover.isUnderWay() || thrift.isPrompt(follower.replica)));
+        }
+        return nextMicros;
+    }
+
+    @Override
+    public String waitingFor() {
+        return "it leads, but cannot commit until more replicas have its first entry; missing: "
+                + member.names(replica -> (replica == member.self
+                                ? member.log.durableIndex()
+                                : follower(replica).matchIndex())
+                        < firstIndex);
+    }
+}

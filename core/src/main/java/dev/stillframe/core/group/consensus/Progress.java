@@ -1,0 +1,208 @@
+package dev.stillframe.core.group.consensus;
+
+import dev.stillframe.core.group.consensus.Message.Ack;
+import dev.stillframe.core.group.consensus.Message.Append;
+import dev.stillframe.core.group.consensus.Message.Receipt;
+import dev.stillframe.core.group.consensus.Message.Rejection;
+import dev.stillframe.core.group.log.Entries;
+import dev.stillframe.core.group.log.Slice;
+
+/** A leader's knowledge of one follower, and its stream of appends to it. Appends go out without waiting for replies. */
+final class Progress {
+    private static final long NONE = 0;
+
+    /** A handover to a follower that trails the commit by more would hold up proposals for too long. */
+    private static final long MAX_HEIR_LAG_ENTRIES = 20;
+
+    final int replica;
+    private final RaftMember member;
+    private final Entries entries;
+
+    private long nonce = NONE;
+    private long round;
+    private Standing standing = Standing.BLANK;
+    private Readiness readiness = Readiness.UNAVAILABLE;
+    private long heardMicros;
+
+    /** The first entry made after this nonce was heard, if the follower had not joined by then. */
+    private long joinIndex = NONE;
+
+    private boolean welcomed;
+
+    private long matchIndex;
+    private long sentIndex;
+
+    /** Entries after this one and up to {@link #sentIndex} are in flight. */
+    private long windowIndex;
+
+    /** It needs entries that are gone, so it gets only heartbeats until it has a checkpoint. */
+    private boolean compacted;
+
+    private long sentMicros = -Timing.IDLE_HEARTBEAT_MICROS;
+    private long announcedIndex = NONE;
+    private long patientUntilMicros;
+
+    Progress(RaftMember member, int replica) {
+        this.member = member;
+        this.entries = member.entries;
+        this.replica = replica;
+        this.heardMicros = member.nowMicros();
+        resumeAfter(entries.lastIndex());
+    }
+
+    long matchIndex() {
+        return matchIndex;
+    }
+
+    long joinIndex() {
+        return joinIndex;
+    }
+
+    Standing standing() {
+        return standing;
+    }
+
+    boolean isAlive() {
+        return member.nowMicros() - Math.max(heardMicros, patientUntilMicros) < Timing.QUORUM_MICROS;
+    }
+
+    Readiness readiness() {
+        boolean keepsUp = member.nowMicros() - heardMicros < Timing.LOYALTY_MICROS
+                && member.commitIndex - matchIndex <= MAX_HEIR_LAG_ENTRIES;
+        return keepsUp && replica < member.voting() ? readiness : Readiness.UNAVAILABLE;
+    }
+
+    void linkDown() {
+        readiness = Readiness.UNAVAILABLE;
+    }
+
+    void receive(Ack ack) {
+        if (ack.index() <= entries.lastIndex() && admit(ack.receipt())) {
+            matchIndex = Math.max(matchIndex, ack.index());
+            sentIndex = Math.max(sentIndex, matchIndex);
+            windowIndex = Math.max(windowIndex, matchIndex);
+            compacted &= matchIndex < entries.startIndex();
+        }
+    }
+
+    void receive(Rejection rejection) {
+        // The appends that were in flight behind a rejected one are rejected too, and say nothing new.
+        boolean current = rejection.receipt().round() == round;
+        if (admit(rejection.receipt()) && current && rejection.maxIndex() <= entries.lastIndex()) {
+            round++;
+            resumeAfter(Math.max(matchIndex, entries.lastAtMost(rejection.maxIndex(), rejection.maxTerm())));
+        }
+    }
+
+    /**
+     * Whether a reply is from the follower's latest known start. Nonces have no order, but only a later start can have
+     * seen the round that began when the present nonce was adopted.
+     */
+    private boolean admit(Receipt receipt) {
+        if (receipt.nonce() != nonce) {
+            if (receipt.round() != round) {
+                return false;
+            }
+            round++;
+            nonce = receipt.nonce();
+            standing = receipt.standing();
+            matchIndex = 0;
+            joinIndex = standing == Standing.JOINED ? NONE : entries.lastIndex() + 1;
+            welcomed = false;
+        }
+        if (receipt.standing().compareTo(standing) > 0) {
+            standing = receipt.standing();
+        }
+        readiness = receipt.readiness();
+        heardMicros = member.nowMicros();
+        return true;
+    }
+
+    private void resumeAfter(long index) {
+        compacted = index < entries.startIndex();
+        sentIndex = Math.max(index, entries.startIndex());
+        windowIndex = sentIndex;
+    }
+
+    private void skipCompacted() {
+        if (sentIndex < entries.startIndex()) {
+            resumeAfter(sentIndex);
+        }
+    }
+
+    /** Sends at most one append, and returns when the next is due. Unless it is {@code prompt}, entries may gather. */
+    long turn(boolean heartbeatsDue, boolean prompt) {
+        long now = member.nowMicros();
+        skipCompacted();
+        if (!prompt && mayGather()) {
+            // It wakes for no follower of these while entries keep coming, since the next one takes the others along.
+            return sentMicros + Timing.IDLE_HEARTBEAT_MICROS;
+        }
+        if (hasEntriesToSend()) {
+            sendEntries();
+        } else if ((hasEarnedWelcome() && !welcomed)
+                // Early if others are due, so that an idle leader wakes once for all its followers.
+                || (heartbeatsDue && heartbeatMicros() - now < Timing.HEARTBEAT_MICROS / 2)) {
+            send(entries.slice(sentIndex, sentIndex), 0);
+        }
+        return hasEntriesToSend() ? now : heartbeatMicros();
+    }
+
+    private boolean mayGather() {
+        return standing == Standing.JOINED
+                && hasEntriesToSend()
+                && member.nowMicros() - sentMicros < Timing.BATCH_MICROS
+                && entries.bytesBetween(sentIndex, entries.lastIndex()) < member.budget.appendBytes() / 2;
+    }
+
+    boolean isHeartbeatDue() {
+        return member.nowMicros() >= heartbeatMicros();
+    }
+
+    /** A heartbeat is also what finds a lost append or acknowledgement, so it comes sooner while one is awaited. */
+    private long heartbeatMicros() {
+        boolean settled = standing == Standing.JOINED && matchIndex == sentIndex;
+        return sentMicros + (settled ? Timing.IDLE_HEARTBEAT_MICROS : Timing.HEARTBEAT_MICROS);
+    }
+
+    private boolean hasEntriesToSend() {
+        return !compacted
+                && sentIndex < entries.lastIndex()
+                && entries.bytesBetween(Math.max(windowIndex, entries.startIndex()), sentIndex)
+                        < member.budget.windowBytes();
+    }
+
+    private void sendEntries() {
+        Slice slice = entries.sliceAfter(sentIndex, member.budget.appendBytes());
+        long transitMicros =
+                entries.bytesBetween(sentIndex, slice.lastIndex()) * (member.replicas() - 1) / Timing.BYTES_PER_MICRO;
+        if (transitMicros > Timing.HEARTBEAT_MICROS && announcedIndex != sentIndex + 1) {
+            // Heartbeats would queue behind these entries, so a warning goes a turn ahead of them.
+            announcedIndex = sentIndex + 1;
+            askForPatience((int) Math.min(transitMicros, Append.MAX_PATIENCE_MICROS));
+        } else {
+            send(slice, 0);
+            sentIndex = slice.lastIndex();
+        }
+    }
+
+    private void askForPatience(int micros) {
+        patientUntilMicros = isAlive() ? Math.max(patientUntilMicros, member.nowMicros() + micros) : 0;
+        send(entries.slice(sentIndex, sentIndex), micros);
+    }
+
+    private void send(Slice slice, int patienceMicros) {
+        welcomed = hasEarnedWelcome();
+        long welcome = welcomed ? nonce : NONE;
+        member.send(
+                replica,
+                new Append(member.term(), round, member.commitIndex, welcome, compacted, patienceMicros, slice));
+        sentMicros = member.nowMicros();
+    }
+
+    private boolean hasEarnedWelcome() {
+        return standing != Standing.JOINED
+                && joinIndex != NONE
+                && Math.min(matchIndex, member.commitIndex) >= joinIndex;
+    }
+}

@@ -1,0 +1,39 @@
+package dev.stillframe.core.group.consensus;
+
+/**
+ * Counts the replicas that vote, by their standing. One rule decides elections, commits and whether a leader may stay: any two quorums
+ * share a replica that remembers, as long as only a minority of disks is damaged, and only one of them unnoticed.
+ */
+final class Quorum {
+    private final int replicas;
+    private int present;
+    private int notBlank;
+    private int joined;
+
+    Quorum(int replicas) {
+        this.replicas = replicas;
+    }
+
+    void add(int replica, Standing standing) {
+        if (replica >= replicas) {
+            return;
+        }
+        present++;
+        notBlank += standing == Standing.BLANK ? 0 : 1;
+        joined += standing == Standing.JOINED ? 1 : 0;
+    }
+
+    boolean isReached() {
+        // Empty disks alone never make a group: only init does.
+        return joined >= majority() || notBlank > majority() || (present == replicas && notBlank > 0);
+    }
+
+    /** Plain Raft's rule, which an operator can fall back on. */
+    boolean isMajority() {
+        return present >= majority();
+    }
+
+    private int majority() {
+        return replicas / 2 + 1;
+    }
+}

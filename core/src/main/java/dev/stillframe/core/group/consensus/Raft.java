@@ -1,0 +1,249 @@
+package dev.stillframe.core.group.consensus;
+
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.log.Entries;
+import dev.stillframe.core.group.log.Log;
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.Host;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's part in its group's consensus. Peers are numbered within the group. The replica's thread owns it, and
+ * must call {@link #turn} after any other input, the end of a job on the log's worker included.
+ */
+public final class Raft {
+    /** What consensus asks of its replica. */
+    public interface Events {
+        /** The message must be copied before this returns. */
+        void send(int replica, Encoder message);
+
+        /** The entries from this index on were replaced. None of them was committed. */
+        void truncated(long firstRemovedIndex);
+
+        /** The log alone cannot catch up: fetch a checkpoint and call {@link Raft#restore}. Repeats until then. */
+        void needsCheckpoint(long atLeastIndex);
+
+        /** The term or the known leader changed. */
+        void leaderChanged();
+    }
+
+    public static final int EVERY_FOLLOWER = -1;
+
+    private final RaftMember member;
+    private final Entries entries;
+    private final Election election;
+    private final Runnable written = this::commitOwnWrite;
+    private int knownVoting;
+
+    private Raft(RaftMember member) {
+        this.member = member;
+        this.entries = member.entries;
+        this.election = new Election(member);
+        this.knownVoting = member.voting();
+    }
+
+    /** Writes the empty log of a new group. A disk that lacks one is blank. */
+    public static void format(Disk disk) throws IOException {
+        Log.format(disk);
+    }
+
+    /** Recovers the log that follows the newest valid checkpoint, or {@link LogPosition#ORIGIN}. Blocks. */
+    public static Raft open(Settings settings, Host host, LogPosition base, Events events) throws IOException {
+        Budget budget = Budget.of(settings);
+        long salt = host.random().nextLong();
+        Log log = Log.open(host.disk(), host.logWorker(), base.index(), base.term(), budget.segmentBytes(), salt);
+        RaftMember member = new RaftMember(settings, host, log, budget, events);
+        member.commitIndex = base.index();
+        return new Raft(member);
+    }
+
+    /** Takes exactly one message from {@code message}. */
+    public void receive(int replica, Decoder message) {
+        if (replica == member.self || replica < 0 || replica >= member.replicas()) {
+            throw new MalformedException("a consensus message from " + replica + ", which is no peer");
+        }
+        member.readClock();
+        election.receive(replica, Message.read(message));
+    }
+
+    /** A hint that a peer may have died, which spares the wait for a dead leader's silence. */
+    public void linkDown(int replica) {
+        member.readClock();
+        if (election.role() instanceof Following following && following.leader() == replica) {
+            following.suspectLeader();
+        } else if (election.role() instanceof Leadership leadership
+                && replica != member.self
+                && replica < member.replicas()) {
+            leadership.follower(replica).linkDown();
+        }
+    }
+
+    /** Runs timers, sends what is due and starts a write. Returns the microseconds until it next needs a turn. */
+    public long turn() {
+        member.readClock();
+        long nextMicros = election.turn();
+        member.flush(written);
+        return Math.clamp(nextMicros - member.nowMicros(), 0, Timing.MAX_SLEEP_MICROS);
+    }
+
+    /** Appends an entry to the leader's log and returns its index. The payload must never change afterwards. */
+    public long propose(byte[] payload) {
+        if (!isLeader()) {
+            throw new IllegalStateException("only the leader proposes");
+        }
+        if (payload.length == 0) {
+            throw new IllegalArgumentException("empty entries are reserved for consensus");
+        }
+        return member.log.append(term(), payload);
+    }
+
+    public boolean isLeader() {
+        return election.role() instanceof Leadership;
+    }
+
+    /** The leader as far as this replica knows, or -1. */
+    public int leader() {
+        return election.role().leader();
+    }
+
+    public long term() {
+        return member.term();
+    }
+
+    /** Whether this replica has held all that its group had committed when it started. */
+    public boolean joined() {
+        return member.standing() == Standing.JOINED;
+    }
+
+    /** Whether it leads, is not handing over, and has room in its uncommitted tail. */
+    public boolean acceptsProposals() {
+        return election.role() instanceof Leadership leadership && leadership.acceptsProposals();
+    }
+
+    public long firstIndex() {
+        return entries.startIndex() + 1;
+    }
+
+    /** Includes entries that are not yet synced. */
+    public long lastIndex() {
+        return entries.lastIndex();
+    }
+
+    public long commitIndex() {
+        return member.commitIndex;
+    }
+
+    /** For an index from {@code firstIndex() - 1} to {@code lastIndex()}. */
+    public long termAt(long index) {
+        return entries.termAt(index);
+    }
+
+    /** Empty for the entries that open a term or let a replica join. Must not be changed. */
+    public byte[] payload(long index) {
+        return entries.payload(index);
+    }
+
+    /**
+     * Goes on from a durable checkpoint, keeping the log if it matches there. A checkpoint from before {@code
+     * firstIndex() - 1} costs the replica its log, and so makes it blank.
+     */
+    public void restore(LogPosition checkpoint) {
+        member.readClock();
+        if (entries.holds(checkpoint.index(), checkpoint.term())) {
+            member.commitIndex = Math.max(member.commitIndex, checkpoint.index());
+            compact(checkpoint.index());
+            return;
+        }
+        boolean losesCommitted = checkpoint.index() <= member.commitIndex;
+        member.log.reset(checkpoint.index(), checkpoint.term());
+        member.commitIndex = checkpoint.index();
+        if (losesCommitted) {
+            member.becomeBlank();
+        }
+        if (losesCommitted || !(election.role() instanceof Following)) {
+            election.standBy();
+        }
+        election.observeTerm(checkpoint.term());
+    }
+
+    /** A durable checkpoint covers {@code index}: drops the entries up to it, but for a tail for slow followers. */
+    public void compact(long index) {
+        member.log.compact(Math.min(index, member.commitIndex), member.budget.tailBytes());
+    }
+
+    /**
+     * Names the followers, with a bit for each, that this leader sends each entry at once. It adds as many as a quorum needs, and
+     * sends the others several entries at a time.
+     */
+    public void insistOn(int followers) {
+        if (election.role() instanceof Leadership leadership) {
+            leadership.insistOn(followers);
+        }
+    }
+
+    /** Says whether entries should follow one another closely. If so, a silent leader is replaced sooner. */
+    public void expectEntries(boolean busy) {
+        member.busy = busy;
+    }
+
+    /** For a while, declines to be handed the lead, unless no other replica can take it. */
+    public void decline() {
+        member.becomeReluctant();
+    }
+
+    /** While on, it gives up the lead and does not campaign, but still votes and acknowledges. */
+    public void abstain(boolean on) {
+        member.abstain(on);
+    }
+
+    /**
+     * An operator's override for a group without a leader: lets any majority elect one, joined or not. It loses
+     * acknowledged entries if only the absent replicas hold them.
+     */
+    public void forceElection() {
+        member.readClock();
+        election.force();
+    }
+
+    /** Hears that the settings have a new topology. */
+    public void regroup() {
+        member.readClock();
+        if (knownVoting > 1 && member.replicas() == 1 && !joined()) {
+            // The others left only after it had led alone. Its disk has forgotten that, and they may be back by now.
+            member.becomeBlank();
+        }
+        knownVoting = member.voting();
+        if (election.role() instanceof Leadership leadership) {
+            leadership.regroup();
+        } else if (leader() >= member.replicas()) {
+            election.standBy();
+        }
+    }
+
+    /** The epoch under which it has committed an entry, if it leads, or else -1. */
+    public long settledEpoch() {
+        return election.role() instanceof Leadership leadership ? leadership.settledEpoch() : -1;
+    }
+
+    /** Whether its disk was empty at its start, and it has had no entry since. */
+    public boolean isEmpty() {
+        return member.standing() == Standing.BLANK && entries.lastIndex() == 0;
+    }
+
+    /** Why there is no leader, or why this replica has not joined. Null if all is well. */
+    public @Nullable String waitingFor() {
+        Role role = election.role();
+        boolean diverged = role instanceof Following following && following.hasDiverged();
+        return joined() && role.leader() != RaftMember.NOBODY && !diverged ? null : role.waitingFor();
+    }
+
+    private void commitOwnWrite() {
+        if (election.role() instanceof Leadership leadership) {
+            leadership.commit();
+        }
+    }
+}

@@ -1,0 +1,202 @@
+package dev.stillframe.core.group.consensus;
+
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.log.Entries;
+import dev.stillframe.core.group.log.Log;
+import dev.stillframe.core.runtime.host.Host;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** What a replica knows of itself, whatever its role. */
+final class RaftMember {
+    static final int NOBODY = -1;
+    private static final int KEPT_BUFFER_BYTES = 64 << 10;
+
+    final int self;
+
+    final Log log;
+    final Entries entries;
+    final Budget budget;
+    final Raft.Events events;
+
+    private final Settings settings;
+    private final Host host;
+    private Encoder out = new Encoder();
+
+    long commitIndex;
+
+    /** Whether entries are expected to follow one another closely. */
+    boolean busy;
+
+    private boolean abstaining;
+    private long nonce;
+    private boolean joined;
+
+    private long nowMicros;
+    private long hostMicros;
+    private long writeStartedMicros;
+    private long reluctantUntilMicros;
+
+    RaftMember(Settings settings, Host host, Log log, Budget budget, Raft.Events events) {
+        this.settings = settings;
+        this.host = host;
+        this.self = settings.replica();
+
+        this.log = log;
+        this.entries = log.entries();
+        this.budget = budget;
+        this.events = events;
+        this.nonce = drawNonce();
+        this.hostMicros = host.monotonicMicros();
+    }
+
+    /** Some may have no vote yet, or none any more. Those only follow. */
+    int replicas() {
+        return settings.topology().replicas();
+    }
+
+    /** The replicas below this number make up quorums. */
+    int voting() {
+        return settings.topology().voting();
+    }
+
+    long epoch() {
+        return settings.topology().epoch();
+    }
+
+    /** The replica that should lead, so that the leaders of a cluster spread over its hosts. */
+    int preferred() {
+        return settings.topology().preferredLeader(settings.group());
+    }
+
+    /** A reader's cores are for reads, and every held reply in the cluster would wait for a leader that is short of them. */
+    boolean isReader(int replica) {
+        return settings.topology().isReader(settings.topology().node(settings.group(), replica));
+    }
+
+    void abstain(boolean on) {
+        abstaining = on;
+    }
+
+    boolean isAbstaining() {
+        return abstaining || self >= voting();
+    }
+
+    /** Advances {@link #nowMicros}. */
+    void readClock() {
+        long before = hostMicros;
+        hostMicros = host.monotonicMicros();
+        nowMicros += Math.min(hostMicros - before, Timing.MAX_GAP_MICROS);
+    }
+
+    /** The time for which this replica has been awake. A pause of its own is no evidence that others are silent. */
+    long nowMicros() {
+        return nowMicros;
+    }
+
+    long term() {
+        return log.vote().term();
+    }
+
+    long nonce() {
+        return nonce;
+    }
+
+    Standing standing() {
+        if (joined) {
+            return Standing.JOINED;
+        }
+        return log.vote().blank() ? Standing.BLANK : Standing.RETURNED;
+    }
+
+    void join() {
+        joined = true;
+        log.setVote(log.vote().withBlank(false));
+    }
+
+    /** Takes back every acknowledgement, as a start on a damaged disk would. */
+    void becomeBlank() {
+        joined = false;
+        nonce = drawNonce();
+        log.setVote(log.vote().withBlank(true));
+    }
+
+    /** Positive if a log that ends so is more up to date than this replica's, and zero if it is the same. */
+    int compareLog(long lastIndex, long lastTerm) {
+        return lastTerm != entries.lastTerm()
+                ? Long.compare(lastTerm, entries.lastTerm())
+                : Long.compare(lastIndex, entries.lastIndex());
+    }
+
+    /** A replica's place in the line to lead, from zero. Readers come last. */
+    int rank(int replica) {
+        int preferred = preferred();
+        int ahead = 0;
+        for (int other = 0; other < voting(); other++) {
+            boolean sooner =
+                    Math.floorMod(other - preferred, replicas()) < Math.floorMod(replica - preferred, replicas());
+            ahead += (isReader(other) == isReader(replica) ? sooner : isReader(replica)) ? 1 : 0;
+        }
+        return ahead;
+    }
+
+    void flush(Runnable written) {
+        if (isDiskStalled()) {
+            becomeReluctant();
+        }
+        if (!log.isWriting()) {
+            writeStartedMicros = nowMicros;
+            log.flush(written);
+        }
+    }
+
+    boolean isDiskStalled() {
+        return log.isWriting() && nowMicros - writeStartedMicros > Timing.SLOW_WRITE_MICROS;
+    }
+
+    void becomeReluctant() {
+        reluctantUntilMicros = nowMicros + Timing.RELUCTANCE_MICROS;
+    }
+
+    Message.Receipt receipt(long round) {
+        return new Message.Receipt(nonce, round, standing(), readiness());
+    }
+
+    private Readiness readiness() {
+        if (isAbstaining() || !joined || isDiskStalled()) {
+            return Readiness.UNAVAILABLE;
+        }
+        return nowMicros < reluctantUntilMicros ? Readiness.RELUCTANT : Readiness.WILLING;
+    }
+
+    void send(int replica, Message message) {
+        message.write(out.truncate(0));
+        events.send(replica, out);
+        if (out.size() > KEPT_BUFFER_BYTES) {
+            out = new Encoder();
+        }
+    }
+
+    /** Never zero, which stands for none. */
+    long drawNonce() {
+        return host.random().nextLong() | 1;
+    }
+
+    long randomMicros(long bound) {
+        return host.random().nextLong(bound);
+    }
+
+    String name(int replica) {
+        return settings.topology().nodeName(settings.topology().node(settings.group(), replica));
+    }
+
+    String names(IntPredicate chosen) {
+        return names(voting(), chosen);
+    }
+
+    String names(int below, IntPredicate chosen) {
+        return IntStream.range(0, below).filter(chosen).mapToObj(this::name).collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,13 @@
+package dev.stillframe.core.group.consensus;
+
+/** How far a replica's memory can be trusted, from least to most. Under one nonce it only rises. */
+enum Standing {
+    /** Its disk was found empty or damaged, and it has not joined since. */
+    BLANK,
+    /** Its disk looks whole, but may be an old copy. */
+    RETURNED,
+    /** It holds the log up to a committed entry that was made after its start, so it has forgotten nothing that counts. */
+    JOINED;
+
+    static final Standing[] ALL = values();
+}

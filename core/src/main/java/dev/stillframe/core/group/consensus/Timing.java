@@ -1,0 +1,59 @@
+package dev.stillframe.core.group.consensus;
+
+/** Every timeout. Safety depends on none of them. */
+final class Timing {
+    static final long HEARTBEAT_MICROS = 50_000;
+
+    /** To a follower that holds the whole log. One falls between two of an idle group's blocks, which are 250 ms apart. */
+    static final long IDLE_HEARTBEAT_MICROS = 130_000;
+
+    /** Between the appends to a follower that no commit is waiting for. */
+    static final long BATCH_MICROS = 100_000;
+
+    /** The longest wait between turns. It is more than a heartbeat, so a healthy follower never wakes for it. */
+    static final long MAX_SLEEP_MICROS = 150_000;
+
+    /** The most that one gap between turns counts for. */
+    static final long MAX_GAP_MICROS = 160_000;
+
+    /** A follower that heard its leader this recently helps nobody to replace it. */
+    static final long LOYALTY_MICROS = 250_000;
+
+    /** The silence after which the first follower in line campaigns. */
+    static final long ELECTION_MICROS = 300_000;
+
+    /** Taken off both of those while entries come many times in each idle heartbeat, so that silence tells sooner. */
+    static final long HASTE_MICROS = 90_000;
+
+    /** Between one follower in line and the next, so that they seldom split the vote. */
+    static final long STAGGER_MICROS = 15_000;
+
+    /** What a campaign is given before it is tried again. It doubles with each one that yields no leader. */
+    static final long CAMPAIGN_MICROS = 100_000;
+
+    /** Between requests for votes that have not come. */
+    static final long ASK_AGAIN_MICROS = 40_000;
+
+    /** The silence after which a leader stops counting on a follower. */
+    static final long QUORUM_MICROS = 500_000;
+
+    /** The longest that one try at a handover holds up proposals. */
+    static final long HANDOVER_MICROS = 300_000;
+
+    /** How long the preferred replica must keep up before it is handed the lead. */
+    static final long HAND_BACK_MICROS = 3_000_000;
+
+    /** A write that takes longer marks the disk as slow. */
+    static final long SLOW_WRITE_MICROS = 500_000;
+
+    /** How long a replica declines handovers after a slow write or a spell of overload. */
+    static final long RELUCTANCE_MICROS = 30_000_000;
+
+    /** How long an operator's override waits for a majority. */
+    static final long OVERRIDE_MICROS = 10_000_000;
+
+    /** The slowest network that a large entry is expected to cross: 40 MB a second, shared by all followers. */
+    static final long BYTES_PER_MICRO = 40;
+
+    private Timing() {}
+}

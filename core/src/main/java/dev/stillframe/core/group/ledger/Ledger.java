@@ -1,0 +1,220 @@
+package dev.stillframe.core.group.ledger;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.group.state.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The window of recent snapshots. Up to the certified height they are final and may be served. Beyond it, up to the
+ * tip, they come from log entries that a new leader may still replace.
+ *
+ * <p>A replay runs far ahead of certification, and cannot keep all that it passes. The window then moves on without the
+ * certified height, and nothing is served until a height in the window is certified.
+ */
+public final class Ledger {
+    private static final int MOST_UNCERTIFIED = 4096;
+
+    private final long windowMicros;
+    private final long windowBytes;
+    private final List<AppliedBlock> blocks = new ArrayList<>();
+    private AppliedBlock certified;
+
+    /** The newest height whose state has been worked out. The oldest height has its state too. */
+    private AppliedBlock applied;
+
+    private long unappliedBytes;
+    private boolean damaged;
+    private long retainedBytes;
+    private long replacedAt;
+
+    public Ledger(Settings settings, AppliedBlock base) {
+        this.windowMicros = settings.limits().micros(Limit.SNAPSHOT_WINDOW_MS);
+        this.windowBytes = settings.heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT);
+        this.certified = base;
+        this.applied = base;
+        blocks.add(base);
+    }
+
+    public AppliedBlock oldest() {
+        return blocks.getFirst();
+    }
+
+    public AppliedBlock certified() {
+        return certified;
+    }
+
+    public AppliedBlock tip() {
+        return blocks.getLast();
+    }
+
+    /** The newest state that costs nothing. It may be a second behind the tip's, but has the same deployment and jars. */
+    public Snapshot newestState() {
+        return applied.state();
+    }
+
+    /** The newest certified height whose state costs nothing, if the window has one. */
+    public @Nullable AppliedBlock certifiedWithState() {
+        for (int i = indexOf(certified.height()); i >= 0; i--) {
+            if (blocks.get(i).hasState()) {
+                return blocks.get(i);
+            }
+        }
+        return null;
+    }
+
+    public long unappliedHeights() {
+        return tip().height() - applied.height();
+    }
+
+    public long unappliedBytes() {
+        return unappliedBytes;
+    }
+
+    public void noteDamage() {
+        damaged = true;
+    }
+
+    /** Whether the state has been found to differ from what the log says, since the last {@link #reset}. */
+    public boolean isDamaged() {
+        return damaged;
+    }
+
+    public long retainedBytes() {
+        return retainedBytes;
+    }
+
+    /** The stamp of the last {@link #reset}. What was read at frames up to it may have come from a damaged state. */
+    public long replacedAt() {
+        return replacedAt;
+    }
+
+    public @Nullable AppliedBlock atHeight(long height) {
+        return height < oldest().height() || height > tip().height() ? null : blocks.get(indexOf(height));
+    }
+
+    public boolean hasSealed(long frame) {
+        return certified.stamp() >= frame;
+    }
+
+    /** The last height stamped at or before a frame, or null if the frame is not sealed or has left the window. */
+    public @Nullable AppliedBlock atFrame(long frame) {
+        if (!hasSealed(frame) || frame < oldest().stamp()) {
+            return null;
+        }
+        // Frames are nearly always a block or two old, so the search gallops back from the newest.
+        int high = indexOf(certified.height());
+        int low = high;
+        for (int step = 1; blocks.get(low).stamp() > frame; step *= 2) {
+            high = low - 1;
+            low = Math.max(0, low - step);
+        }
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (blocks.get(middle).stamp() <= frame) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return blocks.get(low);
+    }
+
+    public void append(AppliedBlock block) {
+        if (block.height() != tip().height() + 1 || block.stamp() <= tip().stamp()) {
+            throw new IllegalStateException("height " + block.height() + " does not follow " + tip().height());
+        }
+        blocks.add(block);
+        retainedBytes += block.copiedBytes();
+        block.ledger = this;
+        if (block.hasState()) {
+            applied = block;
+            unappliedBytes = 0;
+        } else {
+            unappliedBytes += block.changedBytes();
+        }
+        if (retainedBytes > 2 * windowBytes) {
+            dropOldest(block.height(), Long.MIN_VALUE);
+        }
+        if (block.height() - Math.max(certified.height(), oldest().height()) > MOST_UNCERTIFIED) {
+            dropOldest(block.height() - MOST_UNCERTIFIED / 2, Long.MAX_VALUE);
+        }
+    }
+
+    /** Drops the heights whose log entries were replaced, and perhaps more, which must then be applied again. */
+    public void truncateFrom(long height) {
+        if (height <= certified.height()) {
+            throw new IllegalStateException("the log lost certified height " + height);
+        }
+        if (height <= oldest().height()) {
+            reset(certified);
+        }
+        while (tip().height() >= height) {
+            tip().ledger = null;
+            retainedBytes -= blocks.removeLast().copiedBytes();
+        }
+        findApplied();
+    }
+
+    /** Does nothing for a height that has left the window. A later one will cover it. */
+    public void certify(long height) {
+        if (height > certified.height() && height >= oldest().height()) {
+            certified = blocks.get(indexOf(height));
+            dropOldest(height, certified.stamp() - windowMicros);
+        }
+    }
+
+    /** Starts again from a certified state that came from a peer. */
+    public void reset(AppliedBlock base) {
+        blocks.forEach(block -> block.ledger = null);
+        blocks.clear();
+        blocks.add(base);
+        applied = base;
+        unappliedBytes = 0;
+        damaged = !base.isSound();
+        certified = base;
+        retainedBytes = 0;
+        replacedAt = Math.max(replacedAt, base.stamp());
+    }
+
+    /** Hears that the state of a height in the window has been worked out. */
+    void applied(AppliedBlock block, long copiedBytes) {
+        retainedBytes += copiedBytes;
+        damaged |= !block.isSound();
+        if (block.height() > applied.height()) {
+            findApplied();
+        }
+    }
+
+    private void findApplied() {
+        unappliedBytes = 0;
+        for (AppliedBlock block : blocks.reversed()) {
+            if (block.hasState()) {
+                applied = block;
+                return;
+            }
+            unappliedBytes += block.changedBytes();
+        }
+        throw new IllegalStateException("the oldest height has no state");
+    }
+
+    /** Drops heights below one, while they take too many bytes or serve no frame from {@code oldestFrame} on. */
+    private void dropOldest(long below, long oldestFrame) {
+        int dropped = 0;
+        while (blocks.get(dropped).height() < below
+                && (retainedBytes > windowBytes || blocks.get(dropped + 1).stamp() < oldestFrame)) {
+            retainedBytes -= blocks.get(++dropped).copiedBytes();
+        }
+        // Later states are worked out from the oldest.
+        while (!blocks.get(dropped).hasState()) {
+            retainedBytes += blocks.get(dropped--).copiedBytes();
+        }
+        blocks.subList(0, dropped).clear();
+    }
+
+    private int indexOf(long height) {
+        return Math.toIntExact(height - oldest().height());
+    }
+}

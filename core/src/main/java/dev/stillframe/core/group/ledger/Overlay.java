@@ -1,0 +1,128 @@
+package dev.stillframe.core.group.ledger;
+
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A block's writes so far, on top of the state before it. It keeps the arrays that it is given. For one thread. */
+public final class Overlay implements WritableRows {
+    private record Write(byte @Nullable [] value, OptionalLong shardKeyHash) {}
+
+    private static final Write DELETED = new Write(null, OptionalLong.empty());
+
+    private final Rows base;
+    private final TreeMap<byte[], Write> writes = new TreeMap<>(Arrays::compareUnsigned);
+
+    public Overlay(Rows base) {
+        this.base = base;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        Write write = writes.get(key);
+        if (write == null) {
+            return base.get(key);
+        }
+        return write.value() == null ? null : write.value().clone();
+    }
+
+    @Override
+    public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes, boolean backward) {
+        List<Entry> rows = new ArrayList<>();
+        Range rest = new Range(from, to, limit, backward);
+        long leftBytes = maxBytes;
+        while (!rest.isEmpty()) {
+            List<Entry> stored = rest.scan(base, leftBytes);
+            if (rows.isEmpty() && writes.subMap(rest.from(), rest.to()).isEmpty()) {
+                return stored;
+            }
+            // The base stopped early if its rows fill the scan, though some of them may prove to be deleted.
+            Range seen = Range.bytesOf(stored) > leftBytes
+                    ? new Range(rest.from(), rest.to(), stored.size(), backward).seenBy(stored)
+                    : rest.seenBy(stored);
+            for (Entry row : merge(stored, seen, limit - rows.size())) {
+                rows.add(row);
+                leftBytes -= row.key().length + row.value().length;
+                if (rows.size() == limit || leftBytes < 0) {
+                    return rows;
+                }
+            }
+            rest = backward ? new Range(from, seen.from(), limit, true) : new Range(seen.to(), to, limit, false);
+        }
+        return rows;
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+        put(key, value, OptionalLong.empty());
+    }
+
+    public void put(byte[] key, byte[] value, OptionalLong shardKeyHash) {
+        if (key.length > MAX_KEY_BYTES) {
+            throw new IllegalArgumentException("a key of " + key.length + " bytes is longer than " + MAX_KEY_BYTES);
+        }
+        writes.put(key, new Write(value, shardKeyHash));
+    }
+
+    @Override
+    public void delete(byte[] key) {
+        writes.put(key, DELETED);
+    }
+
+    public boolean isEmpty() {
+        return writes.isEmpty();
+    }
+
+    /** The writes to some of the keys. */
+    public Changes changes(Predicate<byte[]> chosen) {
+        var changes = new Changes.Builder();
+        writes.forEach((key, write) -> {
+            if (!chosen.test(key)) {
+                return;
+            }
+            if (write.value() == null) {
+                changes.delete(key);
+            } else if (write.shardKeyHash().isPresent()) {
+                changes.put(key, write.value(), write.shardKeyHash().getAsLong());
+            } else {
+                changes.put(key, write.value());
+            }
+        });
+        return changes.build();
+    }
+
+    /** The first rows of a range, given all that the base has in it. */
+    private List<Entry> merge(List<Entry> stored, Range range, int limit) {
+        NavigableMap<byte[], Write> own = writes.subMap(range.from(), true, range.to(), false);
+        List<Entry> rows = new ArrayList<>();
+        int next = 0;
+        for (Map.Entry<byte[], Write> write : (range.backward() ? own.descendingMap() : own).entrySet()) {
+            int order = -1;
+            while (order < 0 && next < stored.size()) {
+                order = Arrays.compareUnsigned(stored.get(next).key(), write.getKey()) * (range.backward() ? -1 : 1);
+                if (order < 0) {
+                    rows.add(stored.get(next));
+                }
+                next += order <= 0 ? 1 : 0;
+            }
+            byte[] value = write.getValue().value();
+            if (value != null) {
+                rows.add(new Entry(write.getKey().clone(), value.clone()));
+            }
+            if (rows.size() >= limit) {
+                return rows;
+            }
+        }
+        rows.addAll(stored.subList(next, stored.size()));
+        return rows;
+    }
+}

@@ -1,0 +1,147 @@
+package dev.stillframe.core.group.log;
+
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.Worker;
+import java.io.IOException;
+
+/**
+ * A replica's entries and vote. Changes show at once, and become durable after a {@link #flush}. One write is under way
+ * at a time, and the next takes all that has gathered meanwhile. Owned by the replica's thread.
+ */
+public final class Log {
+    private static final long MAX_WRITE_BYTES = 8 << 20;
+
+    private final Disk disk;
+    private final Worker worker;
+    private final long segmentBytes;
+    private final Entries entries;
+    private final Segments segments;
+
+    private Vote vote;
+    private Vote durableVote;
+    private long durableIndex;
+    private boolean writing;
+
+    /** What {@link #durableIndex} becomes when the write under way ends. Entries replaced meanwhile lower it. */
+    private long writingIndex;
+
+    private boolean compacted;
+
+    private Log(Disk disk, Worker worker, long segmentBytes, Recovery recovered) {
+        this.disk = disk;
+        this.worker = worker;
+        this.segmentBytes = segmentBytes;
+        this.entries = recovered.entries();
+        this.segments = recovered.segments();
+        this.vote = recovered.vote();
+        this.durableVote = vote;
+        this.durableIndex = entries.lastIndex();
+    }
+
+    /** Writes the empty log of a new group. */
+    public static void format(Disk disk) throws IOException {
+        if (disk.list().contains(VoteFile.NAME) || !Segment.list(disk).isEmpty()) {
+            throw new IOException("the data folder already holds a log");
+        }
+        Segments.rewrite(disk, 0, new Entries().slice(0, 0)).close();
+        VoteFile.write(disk, new Vote(0, Vote.NOBODY, false));
+    }
+
+    /**
+     * Recovers the log that goes with a checkpoint at {@code baseIndex}. Blocks.
+     *
+     * @param salt a random number for the checksums of new segments
+     */
+    public static Log open(Disk disk, Worker worker, long baseIndex, long baseTerm, long segmentBytes, long salt)
+            throws IOException {
+        return new Log(disk, worker, segmentBytes, Recovery.run(disk, baseIndex, baseTerm, salt));
+    }
+
+    public Entries entries() {
+        return entries;
+    }
+
+    public Vote vote() {
+        return vote;
+    }
+
+    public void setVote(Vote newVote) {
+        vote = newVote;
+    }
+
+    public boolean isVoteDurable() {
+        return vote.equals(durableVote);
+    }
+
+    /** Every entry up to here is synced, or covered by a checkpoint. */
+    public long durableIndex() {
+        return durableIndex;
+    }
+
+    public boolean isWriting() {
+        return writing;
+    }
+
+    public long append(long term, byte[] payload) {
+        entries.append(term, payload);
+        return entries.lastIndex();
+    }
+
+    public void dropAfter(long index) {
+        entries.dropAfter(index);
+        durableIndex = Math.min(durableIndex, index);
+        writingIndex = Math.min(writingIndex, index);
+    }
+
+    /** Drops every entry, and goes on from a durable checkpoint. The disk learns of it with the next entry. */
+    public void reset(long index, long term) {
+        entries.reset(index, term);
+        durableIndex = index;
+        writingIndex = index;
+        compacted = true;
+    }
+
+    /** Drops the entries that a durable checkpoint at {@code index} covers, but for the last {@code tailBytes}. */
+    public void compact(long index, long tailBytes) {
+        long covered = Math.min(index, durableIndex);
+        long start = entries.startIndex();
+        while (start < covered && entries.bytesBetween(start, covered) > tailBytes) {
+            start++;
+        }
+        entries.dropThrough(start);
+        compacted = true;
+    }
+
+    /** Starts a write, unless one is under way or nothing has changed. The vote reaches the disk before the entries. */
+    public void flush(Runnable done) {
+        boolean writeVote = !isVoteDurable();
+        if (writing || !(writeVote || compacted || durableIndex < entries.lastIndex())) {
+            return;
+        }
+        Vote newVote = vote;
+        Slice slice = entries.sliceAfter(durableIndex, MAX_WRITE_BYTES);
+        long dropThrough = compacted ? entries.startIndex() : -1;
+        writing = true;
+        writingIndex = slice.lastIndex();
+        compacted = false;
+        worker.submit(
+                () -> {
+                    if (writeVote) {
+                        VoteFile.write(disk, newVote);
+                    }
+                    if (slice.size() > 0) {
+                        segments.append(slice, segmentBytes);
+                    }
+                    if (dropThrough >= 0) {
+                        segments.dropThrough(dropThrough);
+                    }
+                    return newVote;
+                },
+                written -> {
+                    writing = false;
+                    durableVote = written;
+                    durableIndex = writingIndex;
+                    done.run();
+                });
+    }
+}

@@ -1,0 +1,104 @@
+package dev.stillframe.core.group.log;
+
+import dev.stillframe.core.group.log.Segment.Contents;
+import dev.stillframe.core.group.log.Segment.End;
+import dev.stillframe.core.runtime.host.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.LoggerFactory;
+
+/** What a start makes of the disk. If anything that was synced and is still needed has gone, the vote says blank. */
+record Recovery(Vote vote, Entries entries, Segments segments) {
+    static Recovery run(Disk disk, long baseIndex, long baseTerm, long salt) throws IOException {
+        disk.syncFolder();
+        Optional<Vote> stored = VoteFile.read(disk);
+        List<Contents> found = readSegments(disk);
+        List<List<Contents>> runs = unbrokenRuns(found);
+
+        // The last run that reaches back to the checkpoint is the log as it stood at some moment.
+        Entries entries = new Entries();
+        boolean whole = false;
+        for (List<Contents> run : runs) {
+            Optional<Entries> replayed = replay(run).filter(each -> each.startIndex() <= baseIndex);
+            entries = replayed.orElse(entries);
+            whole = replayed.isPresent() && run.getLast().end() == End.OPEN;
+        }
+        if (!entries.holds(baseIndex, baseTerm)) {
+            entries.reset(baseIndex, baseTerm);
+        }
+
+        Vote vote = stored.orElse(new Vote(0, Vote.NOBODY, true)).atLeast(entries.lastTerm());
+        if (!whole || stored.isEmpty()) {
+            if (stored.isPresent() || !found.isEmpty()) {
+                LoggerFactory.getLogger(Recovery.class)
+                        .warn(
+                                "The {} is damaged or incomplete. This replica keeps its entries up to {}, and is blank until it has joined.",
+                                whole ? "vote" : "log",
+                                entries.lastIndex());
+            }
+            // Before any repair, which would hide the loss from the next start.
+            vote = vote.withBlank(true);
+            VoteFile.write(disk, vote);
+        }
+        // With no batch in the last segment, the last write, whose sync may have failed, is in the one before.
+        Segments segments =
+                whole && runs.size() == 1 && !found.getLast().slices().isEmpty()
+                        ? Segments.resume(disk, salt, found)
+                        : Segments.rewrite(disk, salt, entries.slice(entries.startIndex(), entries.lastIndex()));
+        return new Recovery(vote, entries, segments);
+    }
+
+    private static List<Contents> readSegments(Disk disk) throws IOException {
+        List<Contents> found = new ArrayList<>();
+        for (long number : Segment.list(disk)) {
+            found.add(Segment.read(disk, number));
+        }
+        if (found.size() > 1 && isUnused(found.getLast(), found.get(found.size() - 2))) {
+            disk.delete(Segment.name(found.removeLast().number()));
+            disk.syncFolder();
+        }
+        return found;
+    }
+
+    /** Whether a crash came between creating a segment and pointing to it. */
+    private static boolean isUnused(Contents last, Contents before) {
+        return last.slices().isEmpty()
+                && last.end() == End.OPEN
+                && before.end() == End.OPEN
+                && last.number() == before.number() + 1;
+    }
+
+    private static List<List<Contents>> unbrokenRuns(List<Contents> found) {
+        List<List<Contents>> runs = new ArrayList<>();
+        for (Contents each : found) {
+            if (runs.isEmpty() || !leadsTo(runs.getLast().getLast(), each)) {
+                runs.add(new ArrayList<>());
+            }
+            runs.getLast().add(each);
+        }
+        return runs;
+    }
+
+    private static boolean leadsTo(Contents before, Contents next) {
+        return before.end() == End.CONTINUED && next.number() == before.number() + 1;
+    }
+
+    private static Optional<Entries> replay(List<Contents> run) {
+        List<Slice> slices =
+                run.stream().flatMap(each -> each.slices().stream()).toList();
+        Entries entries = new Entries();
+        for (Slice slice : slices) {
+            if (entries.holds(slice.previousIndex(), slice.previousTerm())) {
+                entries.dropAfter(slice.previousIndex());
+            } else {
+                entries.reset(slice.previousIndex(), slice.previousTerm());
+            }
+            for (int i = 0; i < slice.size(); i++) {
+                entries.append(slice.terms()[i], slice.payloads()[i]);
+            }
+        }
+        return slices.isEmpty() ? Optional.empty() : Optional.of(entries);
+    }
+}

@@ -1,0 +1,181 @@
+package dev.stillframe.core.group.log;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One file of the log: an envelope, then batches, then zeros. A batch holds a slice, or is empty to say that the log
+ * goes on in the next segment. Each batch is synced before the next is written, so only the last can be torn.
+ */
+final class Segment implements Closeable {
+    private static final String PREFIX = "log-";
+    private static final String DRAFT = PREFIX + "draft";
+    private static final int MAGIC = 0x53464C47; // "SFLG"
+    private static final int HEADER_BYTES = 12;
+    private static final int MAX_PADDING_BYTES = 256 << 10;
+
+    /** What stops the valid batches. */
+    enum End {
+        /** Zeros, the end of the file, or a batch that may have been torn. */
+        OPEN,
+        CONTINUED,
+        /** Something bad that is known to have been synced. */
+        DAMAGED
+    }
+
+    /** A segment as it was found. Its valid batches end at {@code size}. Only an open one keeps its {@code bytes}. */
+    record Contents(long number, long salt, List<Slice> slices, int size, End end, byte[] bytes) {
+        Contents(long number, long salt, List<Slice> slices, int size, End end) {
+            this(number, salt, slices, size, end, new byte[0]);
+        }
+    }
+
+    private final DiskFile file;
+    private final long salt;
+    private long size;
+    private long allocated;
+
+    private Segment(DiskFile file, long salt, long size) {
+        this.file = file;
+        this.salt = salt;
+        this.size = size;
+        this.allocated = size;
+    }
+
+    static String name(long number) {
+        String digits = Long.toString(number);
+        return PREFIX + "0".repeat(Math.max(0, 12 - digits.length())) + digits;
+    }
+
+    /** The numbers of the segments on a disk, in order. */
+    static List<Long> list(Disk disk) throws IOException {
+        return disk.list().stream()
+                .filter(name -> name.matches(PREFIX + "[0-9]{12}"))
+                .map(name -> Long.valueOf(name.substring(PREFIX.length())))
+                .toList();
+    }
+
+    static Segment create(Disk disk, long number, long salt) throws IOException {
+        Envelope.create(disk, DRAFT, name(number), MAGIC, number, salt);
+        return new Segment(disk.open(name(number)), salt, Envelope.BYTES);
+    }
+
+    /**
+     * Writes the valid batches again, to go on after them. A sync would not do: when one fails, Linux marks its pages
+     * clean, so the last batch may be readable and yet never reach the disk.
+     */
+    static Segment resume(Disk disk, Contents contents) throws IOException {
+        String name = name(contents.number());
+        Envelope.replace(disk, DRAFT, name, contents.bytes(), contents.size());
+        return new Segment(disk.open(name), contents.salt(), contents.size());
+    }
+
+    long size() {
+        return size;
+    }
+
+    void append(Slice slice) throws IOException {
+        Encoder batch = newBatch();
+        slice.write(batch);
+        write(batch);
+    }
+
+    void markContinued() throws IOException {
+        write(newBatch());
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+
+    private static Encoder newBatch() {
+        return new Encoder(512).raw(new byte[HEADER_BYTES]);
+    }
+
+    private void write(Encoder batch) throws IOException {
+        int length = batch.size() - HEADER_BYTES;
+        int checksum = Envelope.checksum(batch.buffer(), HEADER_BYTES, length);
+        ByteBuffer.wrap(batch.buffer())
+                .putInt(batch.size())
+                .putInt(checksum)
+                .putInt(headerChecksum(salt, size, batch.size(), checksum));
+        long end = size + batch.size();
+        if (end > allocated && length < MAX_PADDING_BYTES / 4) {
+            // A sync is cheaper when the file does not grow. Doubling keeps a short log small.
+            batch.raw(new byte[(int) Math.min(end, MAX_PADDING_BYTES)]);
+        }
+        file.write(size, batch.buffer(), 0, batch.size());
+        file.sync();
+        allocated = Math.max(allocated, size + batch.size());
+        size = end;
+    }
+
+    static Contents read(Disk disk, long number) throws IOException {
+        byte[] bytes = Envelope.readFile(disk, name(number));
+        Optional<ByteBuffer> fields = Envelope.open(name(number), bytes, MAGIC);
+        List<Slice> slices = new ArrayList<>();
+        if (fields.isEmpty() || fields.get().getLong() != number) {
+            return new Contents(number, 0, slices, 0, End.DAMAGED);
+        }
+        long salt = fields.get().getLong();
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        int at = Envelope.BYTES;
+        for (; isBatch(bytes, at, salt); at += in.getInt(at)) {
+            int length = in.getInt(at) - HEADER_BYTES;
+            if (length == 0) {
+                return new Contents(number, salt, slices, at, End.CONTINUED);
+            }
+            try {
+                slices.add(Slice.read(new Decoder(bytes, at + HEADER_BYTES, length)));
+            } catch (MalformedException e) {
+                return new Contents(number, salt, slices, at, End.DAMAGED);
+            }
+        }
+        return hasHeaderAfter(in, at, salt)
+                ? new Contents(number, salt, slices, at, End.DAMAGED)
+                : new Contents(number, salt, slices, at, End.OPEN, bytes);
+    }
+
+    /** A later batch, even a torn one, proves that the one at {@code bad} had been synced. */
+    private static boolean hasHeaderAfter(ByteBuffer in, int bad, long salt) {
+        for (int at = bad + 1; at < in.limit(); at++) {
+            if (isHeader(in, at, salt)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isBatch(byte[] bytes, int at, long salt) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        return isHeader(in, at, salt)
+                && in.getInt(at) <= in.limit() - at
+                && in.getInt(at + 4) == Envelope.checksum(bytes, at + HEADER_BYTES, in.getInt(at) - HEADER_BYTES);
+    }
+
+    private static boolean isHeader(ByteBuffer in, int at, long salt) {
+        return in.limit() - at >= HEADER_BYTES
+                && in.getInt(at) >= HEADER_BYTES
+                && in.getInt(at + 8) == headerChecksum(salt, at, in.getInt(at), in.getInt(at + 4));
+    }
+
+    /** Covers the salt and the position, so that bytes inside a payload do not pass for a header. */
+    private static int headerChecksum(long salt, long position, int batchBytes, int checksum) {
+        ByteBuffer covered = ByteBuffer.allocate(24)
+                .putLong(salt)
+                .putLong(position)
+                .putInt(batchBytes)
+                .putInt(checksum);
+        return Envelope.checksum(covered.array(), 0, covered.capacity());
+    }
+}

@@ -1,0 +1,91 @@
+package dev.stillframe.core.group.log;
+
+import dev.stillframe.core.runtime.host.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The log's files. Nothing in them is overwritten: a slice replaces whatever came after its previous index. So the
+ * segments from any one onward replay to a suffix of the log. After recovery, only the log's worker touches this.
+ */
+final class Segments implements Closeable {
+    private final Disk disk;
+    private final long salt;
+
+    /** For each segment that holds a slice, by number, the index that its first slice follows. */
+    private final NavigableMap<Long, Long> starts = new TreeMap<>();
+
+    private Segment newest;
+    private long newestNumber;
+
+    private Segments(Disk disk, long salt, Segment newest, long newestNumber) {
+        this.disk = disk;
+        this.salt = salt;
+        this.newest = newest;
+        this.newestNumber = newestNumber;
+    }
+
+    /** Writes {@code whole} to a new segment, and only then deletes all the others. */
+    static Segments rewrite(Disk disk, long salt, Slice whole) throws IOException {
+        List<Long> old = Segment.list(disk);
+        long number = old.isEmpty() ? 1 : old.getLast() + 1;
+        Segments segments = new Segments(disk, salt, Segment.create(disk, number, salt), number);
+        segments.append(whole, Long.MAX_VALUE);
+        for (long each : old) {
+            segments.delete(each);
+        }
+        return segments;
+    }
+
+    static Segments resume(Disk disk, long salt, List<Segment.Contents> found) throws IOException {
+        Segment.Contents last = found.getLast();
+        Segments segments = new Segments(disk, salt, Segment.resume(disk, last), last.number());
+        for (Segment.Contents each : found) {
+            if (!each.slices().isEmpty()) {
+                segments.starts.put(each.number(), each.slices().getFirst().previousIndex());
+            }
+        }
+        return segments;
+    }
+
+    /** Makes a slice durable, in a new segment if the newest has reached {@code segmentBytes}. */
+    void append(Slice slice, long segmentBytes) throws IOException {
+        if (newest.size() >= segmentBytes) {
+            Segment next = Segment.create(disk, newestNumber + 1, salt);
+            newest.markContinued();
+            newest.close();
+            newest = next;
+            newestNumber++;
+        }
+        newest.append(slice);
+        starts.putIfAbsent(newestNumber, slice.previousIndex());
+    }
+
+    /** Deletes the segments that are not needed for the entries after {@code index}. */
+    void dropThrough(long index) throws IOException {
+        while (starts.size() > 1) {
+            long oldest = starts.firstKey();
+            Map.Entry<Long, Long> next = starts.higherEntry(oldest);
+            if (next.getValue() > index) {
+                return;
+            }
+            starts.remove(oldest);
+            delete(oldest);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        newest.close();
+    }
+
+    /** Synced one by one, so that a crash leaves no hole among the segments. */
+    private void delete(long number) throws IOException {
+        disk.delete(Segment.name(number));
+        disk.syncFolder();
+    }
+}

@@ -1,0 +1,106 @@
+package dev.stillframe.core.group.run;
+
+import dev.stillframe.core.app.OverBudget;
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Invocation;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Request;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a client's request, or an encoded call, into an {@link Invocation} of one release. */
+public final class Arguments {
+    private Arguments() {}
+
+    /**
+     * Finds the method that a client named, parses its argument and picks its shard.
+     *
+     * @param nearGroup where a read that may run on any shard would rather run
+     */
+    public static Invocation bind(Request request, Catalog catalog, Limits limits, int nearGroup) throws Refusal {
+        List<Shard> service = catalog.service(request.service());
+        List<Shard> named = service != null ? service : List.of(catalog.shard(request.service()));
+        ServiceMethod method = exposed(named.getFirst(), request);
+        if (request.argument().length > limits.get(Limit.VALUE_BYTES)) {
+            throw new Refusal(
+                    Code.BAD_REQUEST, "the argument is too large (" + limits.describe(Limit.VALUE_BYTES) + ")");
+        }
+        return convert(named.getFirst(), limits, Code.BAD_REQUEST, () -> {
+            Object argument = method.argument().fromJson(request.argument());
+            return new Invocation(
+                    pick(
+                            named,
+                            method,
+                            method.shardOf(argument, named.getFirst().count()),
+                            nearGroup),
+                    method,
+                    argument);
+        });
+    }
+
+    /** Runs codecs, which run the constructors and accessors of a service's records, under a request's limits. */
+    public static <T extends @Nullable Object> T convert(Shard shard, Limits limits, Code ifInvalid, Supplier<T> work)
+            throws Refusal {
+        try {
+            return shard.program().metered(Budget.of(limits).allowance(), work);
+        } catch (OverBudget e) {
+            throw new Refusal(Budget.over(Limit.STEPS, limits, "a record of " + shard.name()));
+        } catch (Throwable e) {
+            // A constructor can throw an error, or a checked exception that it never declared.
+            throw new Refusal(
+                    ifInvalid,
+                    shard.service().name() + ": "
+                            + Objects.requireNonNullElse(
+                                    e.getMessage(), e.getClass().getName()));
+        }
+    }
+
+    private static ServiceMethod exposed(Shard shard, Request request) throws Refusal {
+        String name = shard.service().name() + "." + request.method();
+        ServiceMethod method = shard.service().method(request.method());
+        if (method == null || !method.exposed()) {
+            throw new Refusal(Code.NOT_FOUND, "no exposed method is named " + name);
+        }
+        if (method.kind() != (request.update() ? ServiceMethod.Kind.UPDATE : ServiceMethod.Kind.READ)) {
+            throw new Refusal(
+                    Code.NOT_FOUND,
+                    name + (request.update() ? " is a read: use /v1/read" : " is an update: use /v1/update"));
+        }
+        if (method.adminOnly() && !request.admin()) {
+            throw new Refusal(Code.UNAUTHORIZED, name + " needs the admin key");
+        }
+        return method;
+    }
+
+    private static Shard pick(List<Shard> named, ServiceMethod method, int keyed, int nearGroup) {
+        Shard first = named.getFirst();
+        if (keyed >= 0) {
+            Shard owner = first.placement().shardsOf(first.service()).get(keyed);
+            if (named.size() == 1 && owner != first) {
+                throw new IllegalArgumentException(
+                        "this shard key belongs to " + owner.name() + ", not " + first.name());
+            }
+            return owner;
+        }
+        if (method.hasShardKey() && first.service().isSharded() && method.kind() != ServiceMethod.Kind.READ) {
+            throw new IllegalArgumentException("the shard key of " + method.name() + " is missing");
+        }
+        if (!method.hasShardKey() && named.size() > 1) {
+            throw new IllegalArgumentException(
+                    method.name() + " has no shard key, so name a shard, such as " + first.name());
+        }
+        for (Shard shard : named) {
+            if (shard.group() == nearGroup) {
+                return shard;
+            }
+        }
+        return named.get(nearGroup % named.size());
+    }
+}

@@ -1,0 +1,181 @@
+package dev.stillframe.core.group.run;
+
+import dev.stillframe.api.Pending;
+import dev.stillframe.api.ReadMethod;
+import dev.stillframe.api.Rejected;
+import dev.stillframe.api.Row;
+import dev.stillframe.api.ServiceError;
+import dev.stillframe.api.Table;
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of {@link dev.stillframe.api.Context} that is the same for reads and updates.
+ *
+ * <p>A method never waits on a thread. When it needs something that has not arrived, the run is {@linkplain #halt
+ * halted}, and the method runs again from its start once it has. Methods are deterministic, so each run asks for the
+ * same things in the same order.
+ */
+public abstract class Run {
+    private static final int MOST_LOG_LINES = 100;
+
+    /** A callee's failure, and the exception that stands for it. */
+    private record Raised(Failure failure, RuntimeException exception) {}
+
+    protected final Shard shard;
+    protected final ServiceMethod method;
+    private @Nullable List<String> logged;
+    private @Nullable Raised raised;
+
+    protected Run(Shard shard, ServiceMethod method) {
+        this.shard = shard;
+        this.method = method;
+    }
+
+    /** Starts a call. */
+    protected abstract Pending<?> start(Shard callee, ServiceMethod read, @Nullable Object argument);
+
+    /** Hears that the calls up to {@link #release} are of one method, and may begin together. */
+    protected void gather() {}
+
+    protected void release() {}
+
+    /** Waits for several calls at once. */
+    protected abstract Pending<?> join(List<Pending<?>> calls);
+
+    protected abstract List<? extends Row<?, ?>> scan(TableType table, Range range);
+
+    /** The calls that led here, for a message. */
+    public abstract String path();
+
+    public final int shard() {
+        return shard.index();
+    }
+
+    public final int shards(Class<?> service) {
+        return shard.placement().shardsOf(serviceOf(service)).size();
+    }
+
+    public final int shardOf(Class<?> service, Object key) {
+        ServiceType type = serviceOf(service);
+        return type.shardOf(type.shardHash(key), shards(service));
+    }
+
+    public final <A, R> R call(ReadMethod<A, R> read, A argument) {
+        return ask(read, argument).get();
+    }
+
+    public final <A, R> Pending<R> ask(ReadMethod<A, R> read, A argument) {
+        ServiceMethod target = ServiceMethod.of(read);
+        return cast(start(Callees.byKey(shard, target, argument), target, argument));
+    }
+
+    public final <A, R> Pending<R> askShard(int index, ReadMethod<A, R> read, A argument) {
+        ServiceMethod target = ServiceMethod.of(read);
+        return cast(start(Callees.byIndex(shard, target, index, argument), target, argument));
+    }
+
+    public final <A, R> Pending<List<R>> askEach(ReadMethod<A, R> read, List<? extends A> arguments) {
+        List<Pending<?>> calls = new ArrayList<>();
+        gather();
+        try {
+            for (A argument : arguments) {
+                calls.add(ask(read, argument));
+            }
+        } finally {
+            release();
+        }
+        return cast(join(calls));
+    }
+
+    public final <A, R> Pending<List<R>> askAll(ReadMethod<A, R> read, A argument) {
+        ServiceMethod target = ServiceMethod.of(read);
+        List<Pending<?>> calls = new ArrayList<>();
+        for (Shard callee : shard.placement().shardsOf(target.service())) {
+            calls.add(start(callee, target, argument));
+        }
+        return cast(join(calls));
+    }
+
+    public final <K, V> List<Row<K, V>> scan(Table<K, V> table, @Nullable K from, @Nullable K to, int limit) {
+        TableType type = Tables.own(shard, table);
+        return cast(scan(type, Tables.range(shard, type, from, to, limit, false)));
+    }
+
+    public final <K, V> List<Row<K, V>> scanBackward(Table<K, V> table, @Nullable K from, @Nullable K to, int limit) {
+        TableType type = Tables.own(shard, table);
+        return cast(scan(type, Tables.range(shard, type, from, to, limit, true)));
+    }
+
+    public final <K, V> List<Row<K, V>> scanPrefix(Table<K, V> table, int limit, Object... components) {
+        TableType type = Tables.own(shard, table);
+        return cast(scan(type, Tables.prefixed(shard, type, components, limit)));
+    }
+
+    public final void log(String line) {
+        if (logged == null) {
+            logged = new ArrayList<>();
+        }
+        if (logged.size() < MOST_LOG_LINES) {
+            logged.add(Thrown.clip(line));
+        }
+    }
+
+    /** Ends this run. The service's code returns at once, and never sees the value. */
+    @SuppressWarnings({"NullAway", "TypeParameterUnusedInFormals"})
+    protected final <T> T halt() {
+        shard.program().halt();
+        return null;
+    }
+
+    /** Takes what this run logged, which is to be written only if no other run of the same call will follow. */
+    protected final Logged takeLog() {
+        Logged lines = logged == null ? Logged.NOTHING : new Logged(shard.name() + "." + method.name(), logged);
+        logged = null;
+        return lines;
+    }
+
+    /** The exception for a callee's failure. Only its first line is the same on every node, so the code sees no more. */
+    protected final RuntimeException raise(Failure failure) {
+        RuntimeException exception = failure.code() == Code.REJECTED
+                ? new Rejected(failure.message())
+                : new ServiceError(failure.message().lines().findFirst().orElse(""));
+        raised = new Raised(failure, exception);
+        return exception;
+    }
+
+    /** What the method's caller is told of an exception that left it. */
+    @SuppressWarnings("ReferenceEquality")
+    protected final Failure failureOf(Throwable thrown) {
+        if (raised != null && thrown == raised.exception()) {
+            return raised.failure();
+        }
+        return Thrown.failureOf(thrown, this);
+    }
+
+    protected static Instant instantOf(long stamp) {
+        return Instant.ofEpochSecond(stamp / 1_000_000, stamp % 1_000_000 * 1000);
+    }
+
+    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals", "NullAway"})
+    protected static <T> T cast(@Nullable Object value) {
+        return (T) value;
+    }
+
+    private ServiceType serviceOf(Class<?> type) {
+        ServiceType service = shard.program().service(type);
+        if (service == null) {
+            throw new IllegalArgumentException(type.getName() + " is not a service of this application");
+        }
+        return service;
+    }
+}

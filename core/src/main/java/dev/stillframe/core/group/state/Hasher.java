@@ -1,0 +1,154 @@
+package dev.stillframe.core.group.state;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.Sha256;
+import java.security.DigestException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+
+/**
+ * Defines the tree's hashes. A tag keeps the three kinds apart.
+ *
+ * <pre>
+ * value: SHA-256(0, the value)
+ * leaf:  SHA-256(1, the keys, each value's hash)
+ * inner: SHA-256(2, the separators, each child's hash)
+ * </pre>
+ */
+final class Hasher {
+    private static final byte VALUE = 0;
+
+    private final MessageDigest sha256 = Sha256.create();
+    private final Encoder preimage = new Encoder(1024);
+    private final byte[] hash = new byte[Sha256.BYTES];
+    private final boolean keepsPreimages;
+    private long allocatedBytes;
+
+    Hasher() {
+        this(false);
+    }
+
+    Hasher(boolean keepsPreimages) {
+        this.keepsPreimages = keepsPreimages;
+    }
+
+    /** The heap that the nodes and blobs hashed so far have added. */
+    long allocatedBytes() {
+        return allocatedBytes;
+    }
+
+    /** Hashes whatever part of the subtree has no hash yet, which freezes it. */
+    <T extends Subtree> T hash(T node) {
+        if (!node.isHashed()) {
+            long bytes;
+            if (node instanceof Inner inner && inner.preimage != null) {
+                bytes = patchPreimage(inner, inner.preimage);
+                sha256.update(inner.preimage);
+                inner.preimage = keepsPreimages ? inner.preimage : null;
+            } else {
+                bytes = node instanceof Inner inner ? writePreimage(inner) : writePreimage(node.asLeaf());
+                sha256.update(preimage.buffer(), 0, preimage.size());
+            }
+            node.setHash(new Decoder(finish()), bytes);
+        }
+        return node;
+    }
+
+    /** Whether a node's contents still come to its hash. It changes nothing. */
+    boolean matches(Subtree node) {
+        if (node instanceof Inner inner) {
+            gather(inner);
+        } else {
+            Leaf leaf = node.asLeaf();
+            for (int i = 0; i < leaf.count(); i++) {
+                Blob blob = leaf.blob(i);
+                if (blob != null && !Arrays.equals(hashValue(blob.value(), 0, blob.value().length), blob.hash())) {
+                    return false;
+                }
+            }
+            writePreimage(leaf);
+        }
+        sha256.update(preimage.buffer(), 0, preimage.size());
+        return Arrays.equals(finish(), node.hash());
+    }
+
+    /** Takes over the array. */
+    Blob blob(byte[] value) {
+        Blob blob = new Blob(value, hashValue(value, 0, value.length).clone());
+        allocatedBytes += blob.bytes();
+        return blob;
+    }
+
+    void writeValueHash(Leaf leaf, int index, Encoder out) {
+        Blob blob = leaf.blob(index);
+        if (blob == null) {
+            out.raw(hashValue(leaf.page, Page.valueStart(leaf.page, index), Page.valueLength(leaf.page, index)));
+        } else {
+            out.raw(blob.hash());
+        }
+    }
+
+    /** Returns the subtree's bytes. */
+    private long writePreimage(Inner inner) {
+        long bytes = inner.ownBytes();
+        for (Subtree child : inner.children) {
+            bytes += hash(child).bytes();
+        }
+        gather(inner);
+        if (keepsPreimages && inner.sharesPage) {
+            // A node that is only loaded may never be hashed again.
+            inner.preimage = preimage.toBytes();
+        }
+        allocatedBytes += inner.allocatedBytes();
+        return bytes;
+    }
+
+    private void gather(Inner inner) {
+        Page.writeKeys(inner.page, preimage.truncate(0).u8(Subtree.INNER));
+        for (Subtree child : inner.children) {
+            child.writeHash(preimage);
+        }
+    }
+
+    /** Brings an older version's preimage up to date, and returns the subtree's bytes. */
+    private long patchPreimage(Inner inner, byte[] older) {
+        long bytes = inner.unchangedBytes;
+        for (int rest = inner.changed; rest != 0; rest &= rest - 1) {
+            int index = Integer.numberOfTrailingZeros(rest);
+            Subtree child = hash(inner.children[index]);
+            child.copyHash(older, older.length - (inner.children.length - index) * Sha256.BYTES);
+            bytes += child.bytes();
+        }
+        allocatedBytes += inner.allocatedBytes();
+        return bytes;
+    }
+
+    private long writePreimage(Leaf leaf) {
+        long bytes = leaf.ownBytes();
+        Page.writeKeys(leaf.page, preimage.truncate(0).u8(Subtree.LEAF));
+        for (int i = 0; i < leaf.count(); i++) {
+            writeValueHash(leaf, i, preimage);
+            Blob blob = leaf.blob(i);
+            bytes += blob == null ? 0 : blob.bytes();
+        }
+        allocatedBytes += leaf.ownBytes();
+        return bytes;
+    }
+
+    byte[] hashValue(byte[] bytes, int offset, int length) {
+        sha256.update(VALUE);
+        sha256.update(bytes, offset, length);
+        return finish();
+    }
+
+    /** Returns an array that the next hash overwrites. */
+    private byte[] finish() {
+        try {
+            sha256.digest(hash, 0, hash.length);
+            return hash;
+        } catch (DigestException e) {
+            throw new IllegalStateException("the array fits a hash", e);
+        }
+    }
+}

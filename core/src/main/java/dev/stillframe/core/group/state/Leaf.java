@@ -1,0 +1,133 @@
+package dev.stillframe.core.group.state;
+
+import dev.stillframe.core.base.wire.Encoder;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rows. Each change makes a new leaf. */
+final class Leaf extends Subtree {
+    static final int MAX_ROWS = 16;
+    static final int MAX_PAGE_BYTES = 512;
+
+    /** A longer value is a {@link Blob}, and its place in the page is empty. */
+    static final int MAX_INLINE_BYTES = 256;
+
+    /** Keeps the tree shallow when keys are so long that one fills a page. */
+    private static final int MIN_ROWS_TO_SPLIT = 4;
+
+    private static final @Nullable Blob[] NO_BLOBS = {};
+
+    static final Leaf EMPTY = new Hasher().hash(new Leaf(Page.EMPTY, NO_BLOBS));
+
+    /** One element for each row, or none at all if no row has a blob. */
+    private final @Nullable Blob[] blobs;
+
+    Leaf(byte[] page, @Nullable Blob[] blobs) {
+        super(page);
+        this.blobs = hasAny(blobs) ? blobs : NO_BLOBS;
+    }
+
+    int count() {
+        return Page.count(page);
+    }
+
+    @Nullable
+    Blob blob(int index) {
+        return blobs.length == 0 ? null : blobs[index];
+    }
+
+    byte[] value(int index) {
+        Blob blob = blob(index);
+        return blob == null ? Page.value(page, index) : blob.value().clone();
+    }
+
+    /** Writes the value's length plus {@code bias}, then the value. */
+    void writeValue(int index, int bias, Encoder out) {
+        Blob blob = blob(index);
+        if (blob == null) {
+            int length = Page.valueLength(page, index);
+            out.varint((long) length + bias).raw(page, Page.valueStart(page, index), length);
+        } else {
+            out.varint((long) blob.value().length + bias).raw(blob.value());
+        }
+    }
+
+    /** The heap that the leaf takes without its blobs. */
+    long ownBytes() {
+        return OVERHEAD_BYTES + page.length + (blobs.length == 0 ? 0 : 16 + 4L * blobs.length);
+    }
+
+    /** A leaf in which the key has the blob, or without one the inline value. */
+    Leaf with(byte[] key, byte[] inline, @Nullable Blob blob) {
+        int found = Page.search(page, key);
+        int from = found < 0 ? ~found : found;
+        int to = found < 0 ? from : from + 1;
+        @Nullable Blob[] nextBlobs = NO_BLOBS;
+        if (blob != null || blobs.length > 0) {
+            nextBlobs = blobsWithGap(from, to, 1);
+            nextBlobs[from] = blob;
+        }
+        return new Leaf(Page.with(page, from, to, key, inline), nextBlobs);
+    }
+
+    Leaf without(byte[] key) {
+        int index = Page.search(page, key);
+        return index < 0 ? this : new Leaf(Page.without(page, index), blobsWithGap(index, index + 1, 0));
+    }
+
+    @Override
+    boolean isOverfull() {
+        return count() > MAX_ROWS || (page.length > MAX_PAGE_BYTES && count() >= MIN_ROWS_TO_SPLIT);
+    }
+
+    @Override
+    int fill() {
+        return Math.max(100 * count() / MAX_ROWS, 100 * page.length / MAX_PAGE_BYTES);
+    }
+
+    @Override
+    Split split(byte[] key) {
+        int written = Page.search(page, key);
+        int cut = cut(page, written);
+        byte[] below = Page.key(page, cut - 1);
+        byte[] above = Page.key(page, cut);
+        // A leaf that stays full gives up the whole gap after it. Else keys that descend there would get a leaf each.
+        byte[] separator = cut == written && cut == count() - 1
+                ? Page.successor(below)
+                : Arrays.copyOf(above, Page.sharedBytes(below, above) + 1);
+        return new Split(slice(0, cut), separator, slice(cut, count()));
+    }
+
+    @Override
+    Subtree merge(byte[] separator, Subtree right) {
+        Leaf other = right.asLeaf();
+        List<Entry> rows = Page.rows(page);
+        rows.addAll(Page.rows(other.page));
+        @Nullable Blob[] merged = Arrays.copyOf(blobs, rows.size());
+        System.arraycopy(other.blobs, 0, merged, count(), other.blobs.length);
+        return new Leaf(Page.of(rows), merged);
+    }
+
+    private Leaf slice(int from, int to) {
+        return new Leaf(Page.slice(page, from, to), blobs.length == 0 ? blobs : Arrays.copyOfRange(blobs, from, to));
+    }
+
+    private @Nullable Blob[] blobsWithGap(int from, int to, int gap) {
+        @Nullable Blob[] next = new Blob[count() - (to - from) + gap];
+        if (blobs.length > 0) {
+            System.arraycopy(blobs, 0, next, 0, from);
+            System.arraycopy(blobs, to, next, from + gap, blobs.length - to);
+        }
+        return next;
+    }
+
+    private static boolean hasAny(@Nullable Blob[] blobs) {
+        for (Blob blob : blobs) {
+            if (blob != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,31 @@
+package dev.stillframe.core.group.state;
+
+import dev.stillframe.core.base.wire.Decoder;
+
+/** A subtree of which a proof gives only the hash. No draft ever holds one. */
+final class Pruned extends Subtree {
+    Pruned(Decoder hash) {
+        super(Page.EMPTY);
+        setHash(hash, OVERHEAD_BYTES);
+    }
+
+    @Override
+    boolean isOverfull() {
+        return false;
+    }
+
+    @Override
+    int fill() {
+        return 0;
+    }
+
+    @Override
+    Split split(byte[] key) {
+        throw new IllegalStateException("a proof cannot be edited");
+    }
+
+    @Override
+    Subtree merge(byte[] separator, Subtree right) {
+        throw new IllegalStateException("a proof cannot be edited");
+    }
+}

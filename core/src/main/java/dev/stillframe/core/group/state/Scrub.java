@@ -1,0 +1,38 @@
+package dev.stillframe.core.group.state;
+
+/** Hashes a stretch of a tree again, to find memory that has changed since it was hashed. */
+public final class Scrub {
+    private final Hasher hasher = new Hasher();
+    private final long from;
+    private final long to;
+
+    private Scrub(long from, long to) {
+        this.from = from;
+        this.to = to;
+    }
+
+    /** Whether the nodes that start in one of a snapshot's {@link Chunks} still have their hashes. */
+    public static boolean isIntact(Snapshot snapshot, int chunk) {
+        return new Scrub((long) chunk * Chunks.CHUNK_BYTES, (chunk + 1L) * Chunks.CHUNK_BYTES)
+                .isIntact(snapshot.root, 0);
+    }
+
+    private boolean isIntact(Subtree node, long start) {
+        if (start >= to || start + node.bytes() <= from) {
+            return true;
+        }
+        if (start >= from && !hasher.matches(node)) {
+            return false;
+        }
+        if (node instanceof Inner inner) {
+            long next = start + inner.ownBytes();
+            for (Subtree child : inner.children) {
+                if (!isIntact(child, next)) {
+                    return false;
+                }
+                next += child.bytes();
+            }
+        }
+        return true;
+    }
+}

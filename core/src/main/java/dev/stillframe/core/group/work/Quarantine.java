@@ -1,0 +1,114 @@
+package dev.stillframe.core.group.work;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+
+/** The calls that must not run for now. The replica's thread changes it, and any thread may {@link #check}. */
+public final class Quarantine {
+    private static final int MOST_CALLS = 1024;
+    private static final long STALLED_MICROS = 60_000_000;
+
+    /** Long enough for the block that is made again without the call. */
+    private static final long DISPUTED_MICROS = 1_000_000;
+
+    /** A node that has said nothing of its long run for this time is taken to have died of it. */
+    private static final long SILENCE_MICROS = 300_000;
+
+    /** {@code reason} follows the call's name. Until {@code waitsUntil} the call is held back, and then refused. */
+    private record Sentence(Code code, String reason, long waitsUntil, long endsAt) {}
+
+    private final Node node;
+    private volatile SequencedMap<Long, Sentence> sentences = new LinkedHashMap<>();
+
+    Quarantine(Node node) {
+        this.node = node;
+    }
+
+    /**
+     * Whether a call may run now, or else must wait to see how it ends on another node.
+     *
+     * @throws Refusal if it must not run
+     */
+    public boolean check(Subject subject, Catalog catalog) throws Refusal {
+        Map<Long, Sentence> known = sentences;
+        Sentence sentence = known.isEmpty() ? null : known.get(subject.fingerprint(catalog));
+        if (sentence == null) {
+            return true;
+        }
+        if (node.host().monotonicMicros() < sentence.waitsUntil()) {
+            return false;
+        }
+        throw new Refusal(sentence.code(), subject.path() + " " + sentence.reason());
+    }
+
+    public int size() {
+        return sentences.size();
+    }
+
+    /** Refuses a call, here and in the rest of the group, that has passed the limit on processor time. */
+    public void stalled(long fingerprint) {
+        receive(new Suspicion(fingerprint, Suspicion.Stage.GIVEN_UP));
+        announce(fingerprint, Suspicion.Stage.GIVEN_UP);
+    }
+
+    /** Refuses a call whose outcome no other replica has reproduced. */
+    public void disputed(long fingerprint, Code code, String reason) {
+        change(all -> all.put(fingerprint, new Sentence(code, reason, 0, node.now() + DISPUTED_MICROS)));
+    }
+
+    public void receive(Suspicion suspicion) {
+        long endsAt = node.now() + STALLED_MICROS;
+        Sentence sentence = switch (suspicion.stage()) {
+            case ENDED -> null;
+            case RUNNING ->
+                new Sentence(
+                        Code.OVER_BUDGET,
+                        "had been running for long when its node fell silent, so for a minute it is not run with this argument",
+                        node.now() + SILENCE_MICROS,
+                        endsAt);
+            case GIVEN_UP ->
+                new Sentence(
+                        Code.OVER_BUDGET,
+                        "went over the limit on " + Limit.UPDATE_CPU_MS.meaning() + " ("
+                                + node.limits().describe(Limit.UPDATE_CPU_MS) + ")",
+                        0,
+                        endsAt);
+        };
+        change(all -> all.compute(suspicion.fingerprint(), (_, _) -> sentence));
+    }
+
+    public void turn() {
+        for (Sentence sentence : sentences.values()) {
+            if (node.timers().isDue(sentence.endsAt())) {
+                change(all -> all.values().removeIf(each -> each.endsAt() <= node.now()));
+                return;
+            }
+        }
+    }
+
+    void announce(long fingerprint, Suspicion.Stage stage) {
+        if (node.settings().hasGroup()) {
+            for (int sibling : node.topology().nodesOf(node.group())) {
+                if (sibling != node.self()) {
+                    node.send(sibling, new Suspicion(fingerprint, stage));
+                }
+            }
+        }
+    }
+
+    private void change(Consumer<Map<Long, Sentence>> edit) {
+        var next = new LinkedHashMap<>(sentences);
+        edit.accept(next);
+        if (next.size() > MOST_CALLS) {
+            next.pollFirstEntry();
+        }
+        sentences = next;
+    }
+}

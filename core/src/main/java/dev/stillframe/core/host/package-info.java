@@ -1,2 +1,0 @@
-/** All that a replica needs from the outside world. The server supplies the real thing, the simulator a model. */
-package dev.stillframe.core.host;

@@ -1,2 +1,0 @@
-/** What a replica counts. */
-package dev.stillframe.core.metrics;

@@ -1,2 +1,0 @@
-/** What every protocol of one replica shares. */
-package dev.stillframe.core.node;

@@ -1,5 +1,0 @@
-/**
- * Takes reads, and decides where each runs. A {@link dev.stillframe.core.read.Lane} is one thread's side, and {@link
- * dev.stillframe.core.read.Reads} the replica's: it relays work to other nodes, and gives lanes what other nodes relay.
- */
-package dev.stillframe.core.read;

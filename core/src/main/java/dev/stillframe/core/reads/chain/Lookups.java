@@ -1,0 +1,202 @@
+package dev.stillframe.core.reads.chain;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.reads.prefetch.Guesser;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.metrics.Counter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One chain's way to its rows. Most are at hand in the {@link Source}. The rest it fetches, and keeps until it ends. */
+final class Lookups implements Guesser.Rows {
+    /** What {@link #range} returns if the rows are too many to bring here. */
+    static final List<Entry> TOO_MANY = Collections.unmodifiableList(new ArrayList<>());
+
+    private final Chain chain;
+    private final Source source;
+    private final long frame;
+
+    /** Null until the first miss. */
+    private @Nullable Map<Reading, Lookup> fetched;
+
+    /** Null unless the chain is proving. */
+    private final @Nullable Set<Reading> readings;
+
+    private long rowsRead;
+
+    Lookups(Chain chain) {
+        this.chain = chain;
+        this.source = chain.chains.source;
+        this.frame = chain.terms.frame();
+        this.readings = chain.extras.proving() ? new LinkedHashSet<>() : null;
+    }
+
+    /** As {@link Source#find}. After a null, the row is there in the next pass. */
+    @Nullable
+    Decoder row(Call call, Encoder key) {
+        if (readings != null) {
+            note(new Reading(call.group(), Range.of(key.toBytes())));
+        }
+        Decoder row = source.find(call.group(), key.buffer(), key.size(), frame);
+        if (row != null) {
+            return row;
+        }
+        Lookup lookup = await(call.group(), key.toBytes());
+        if (!lookup.isFilled()) {
+            return null;
+        }
+        noteOrigin(call, lookup);
+        byte[] value = lookup.value();
+        return value == null ? Source.NO_ROW : new Decoder(value);
+    }
+
+    /** As {@link Source#scan}, or {@link #TOO_MANY}. After a null, the rows are there in the next pass. */
+    @Nullable
+    List<Entry> range(Call call, Range range, long maxBytes) {
+        Reading reading = new Reading(call.group(), range);
+        if (readings != null) {
+            note(reading);
+        }
+        Lookup lookup = fetched == null ? null : fetched.get(reading);
+        boolean filled = lookup != null && lookup.isFilled();
+        if (lookup != null && filled && !(lookup.isCutShort() && lookup.maxBytes() < maxBytes)) {
+            noteOrigin(call, lookup);
+            return lookup.entries();
+        }
+        List<Entry> rows = range.isEmpty() ? List.of() : source.scan(call.group(), range, frame, maxBytes);
+        if (rows != null || filled) {
+            return rows != null ? rows : TOO_MANY;
+        }
+        // A call that has moved once has the rows of this node's group brought to it, however many they are.
+        boolean stays = chain.extras.moved() && call.group() == chain.chains.settings.group();
+        boolean canMove = !stays && !call.hasMovedHere();
+        lookup(reading, true, canMove ? Math.min(maxBytes, Source.REMOTE_SCAN_BYTES) : maxBytes)
+                .await();
+        return null;
+    }
+
+    /** The lookup of a row that is not at hand, which the next pass will find filled. */
+    Lookup await(int group, byte[] key) {
+        Lookup lookup = lookup(new Reading(group, Range.of(key)), false, 0);
+        lookup.await();
+        return lookup;
+    }
+
+    @Override
+    public @Nullable Decoder peek(int group, Encoder key) {
+        return source.find(group, key.buffer(), key.size(), frame);
+    }
+
+    @Override
+    public void expect(int group, Encoder key) {
+        source.expect(group, key.buffer(), key.size());
+    }
+
+    @Override
+    public void prefetch() {
+        source.prefetch();
+    }
+
+    /** The group's code is sent for too, or a call that enters it would have to wait for that. */
+    @Override
+    public void sendFor(int group, Encoder key) {
+        Reading row = new Reading(group, Range.of(key.toBytes()));
+        if (fetched == null || !fetched.containsKey(row)) {
+            chain.chains.counters.increment(Counter.ROWS_FORESEEN);
+            lookup(row, false, 0);
+            if (source.stateOf(group, frame) == null) {
+                lookup(new Reading(group, Range.of(TouchedGroups.DEPLOYMENT_KEY)), false, 0);
+            }
+        }
+    }
+
+    void countPrefetched(int rows) {
+        chain.chains.counters.add(Counter.ROWS_READIED, rows);
+    }
+
+    /** Counts the rows of a run that has finished. */
+    void count(Call call, int rows) {
+        rowsRead += rows;
+        Trace.Span span = call.notes().span;
+        if (span != null) {
+            span.rows = rows;
+        }
+    }
+
+    /** Adds what a moved call read. */
+    void note(List<Reading> elsewhere) {
+        elsewhere.forEach(this::note);
+    }
+
+    List<Reading> readings() throws Refusal {
+        if (readings == null) {
+            return List.of();
+        }
+        if (readings.size() > Reading.MOST
+                || readings.stream().mapToLong(Reading::bytes).sum() > Reading.MOST_BYTES) {
+            throw new Refusal(
+                    Code.OVER_BUDGET,
+                    "the proof would cover more than " + Reading.MOST + " keys and ranges, or " + Reading.MOST_BYTES
+                            + " bytes of keys: read less at a time, or ask for no proof");
+        }
+        return List.copyOf(readings);
+    }
+
+    void forgetReadings() {
+        if (readings != null) {
+            readings.clear();
+        }
+    }
+
+    /** Lets a lookup that nobody awaited, and that has failed, be asked for again. */
+    void forget(Reading reading) {
+        if (fetched != null) {
+            fetched.remove(reading);
+        }
+    }
+
+    void clear() {
+        chain.chains.counters.add(Counter.ROWS_READ, rowsRead);
+        chain.chains.counters.add(Counter.ROWS_REUSED, Math.max(0, rowsRead - (fetched == null ? 0 : fetched.size())));
+        rowsRead = 0;
+        fetched = null;
+        forgetReadings();
+    }
+
+    private Lookup lookup(Reading reading, boolean scans, long maxBytes) {
+        if (fetched == null) {
+            fetched = new HashMap<>();
+        }
+        Lookup lookup = fetched.get(reading);
+        if (lookup == null) {
+            lookup = new Lookup(chain, reading, scans, maxBytes);
+            fetched.put(reading, lookup);
+            source.fetch(lookup);
+        }
+        return lookup;
+    }
+
+    /** One more than a proof may cover is enough to refuse it. */
+    private void note(Reading reading) {
+        if (readings != null && readings.size() <= Reading.MOST) {
+            readings.add(reading);
+        }
+    }
+
+    private static void noteOrigin(Call call, Lookup lookup) {
+        Trace.Span span = call.notes().span;
+        if (span != null) {
+            span.servedBy = lookup.servedBy();
+        }
+    }
+}

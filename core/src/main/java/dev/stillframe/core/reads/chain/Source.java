@@ -1,0 +1,59 @@
+package dev.stillframe.core.reads.chain;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.state.Entry;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a frame's rows come from: a running cluster, or a proof. One thread uses it, and hears every answer on that
+ * thread.
+ */
+public interface Source {
+    /** What {@link #find} returns for a row that is known not to exist. */
+    Decoder NO_ROW = new Decoder(new byte[0]);
+
+    /** The most that a scan brings from another node, before its call would rather go there. */
+    long REMOTE_SCAN_BYTES = 256 << 10;
+
+    /** A group's height and code in a frame, or null if they are not at hand. */
+    @Nullable
+    GroupState stateOf(int group, long frame);
+
+    /** A row's value, which lasts until the next call, or {@link #NO_ROW}, or null if it is not at hand. */
+    @Nullable
+    Decoder find(int group, byte[] key, int length, long frame);
+
+    /** What {@link Range#scan} would return, or null if that is not at hand. */
+    @Nullable
+    List<Entry> scan(int group, Range range, long frame, long maxBytes);
+
+    /** Names a row that is likely to be read soon. */
+    default void expect(int group, byte[] key, int length) {}
+
+    /** Makes the rows that are expected quicker to find, by seeking them all at once. */
+    default void prefetch() {}
+
+    /** Fills or fails a lookup, later. */
+    void fetch(Lookup lookup);
+
+    /** The code that a group most likely runs. */
+    Catalog likelyCatalog();
+
+    /** The code that a deployment's row names, or null if it is not loaded. */
+    @Nullable
+    Catalog catalog(byte @Nullable [] deployment);
+
+    /** Loads that code, and calls back unless the deadline comes first. */
+    void load(byte @Nullable [] deployment, long deadlineAt, Runnable loaded);
+
+    /** Has a call run by a replica of a group. */
+    void move(int group, Question question, Terms terms, Extras extras, Consumer<Conclusion> done);
+
+    /** Why a group is not answering, if it is not. */
+    @Nullable
+    String trouble(int group);
+}

@@ -1,0 +1,242 @@
+package dev.stillframe.core.reads.feed;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.reads.store.GroupRows;
+import dev.stillframe.core.reads.store.Store;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows one group: checks that each block continues the chain of digests, and applies it to the store. Blocks prove
+ * themselves, so they are taken from any replica, in whatever order they come.
+ */
+final class Feed {
+    private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+
+    /** How long a group may trail the others, or be silent under load, before another replica is tried. */
+    private static final long PATIENCE_MICROS = 40_000;
+
+    /** An idle group still seals four times a second. */
+    private static final long IDLE_PATIENCE_MICROS = 600_000;
+
+    private static final long RENEW_MICROS = FeedServer.LEASE_MICROS / 3;
+    private static final long RESEND_MICROS = 10_000;
+
+    /** How long other replicas have to close a gap, before every row of the group is given up. */
+    private static final long GAP_MICROS = 300_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    final int group;
+    final GroupRows rows;
+    final Filler filler;
+
+    private final Node node;
+    private final Sources sources;
+    private final ArrayDeque<Blocks.Block> unapplied = new ArrayDeque<>();
+    private long unappliedBytes;
+    private long bytesSinceRenewal;
+
+    /** The last header that has been checked, and the last that has been applied. Null until the first arrives. */
+    private @Nullable Header received;
+
+    private @Nullable Header applied;
+    private byte[] digest = {};
+    private long heardAt;
+    private long usualGapMicros = IDLE_PATIENCE_MICROS;
+    private long trailingSince = NEVER;
+    private long stuckSince = NEVER;
+    private boolean sourceDown;
+    private long renewAt;
+    private long resendAt;
+
+    Feed(Node node, Store store, int group) {
+        this.node = node;
+        this.group = group;
+        this.rows = store.group(group);
+        this.sources = new Sources(node, group);
+        this.filler = new Filler(node, store, this);
+        this.heardAt = node.now();
+        this.renewAt = node.now() + RENEW_MICROS;
+        sources.tell(new Subscribe(Subscribe.Kind.START, Subscribe.NO_HEIGHT));
+    }
+
+    int source() {
+        return sources.source();
+    }
+
+    @Nullable
+    Header applied() {
+        return applied;
+    }
+
+    /** The newest stamp that has arrived, or 0. */
+    long stamp() {
+        return received == null ? 0 : received.stamp();
+    }
+
+    long silentMicros() {
+        return node.now() - heardAt;
+    }
+
+    long unappliedBytes() {
+        return unappliedBytes;
+    }
+
+    void stop() {
+        if (node.topology().hasGroup(group)) {
+            sources.tell(new Subscribe(Subscribe.Kind.STOP, Subscribe.NO_HEIGHT));
+        }
+        filler.reset();
+        rows.stop();
+    }
+
+    void receive(int from, Blocks message) {
+        long before = height();
+        Header base = message.base();
+        if (base != null && base.height() > before && (received == null || isStuck())) {
+            startAt(base);
+        }
+        long last = base == null ? Subscribe.NO_HEIGHT : base.height();
+        for (Blocks.Block block : message.blocks()) {
+            last = block.header().height();
+            if (received != null && last == height() + 1 && unappliedBytes < 2 * FeedServer.WINDOW_BYTES) {
+                take(from, block);
+            }
+        }
+        if (height() > before) {
+            usualGapMicros += (Math.min(silentMicros(), IDLE_PATIENCE_MICROS) - usualGapMicros) / 8;
+            heardAt = node.now();
+            stuckSince = NEVER;
+            sourceDown = false;
+        }
+        if (last <= height()) {
+            sources.delivered(from, last, before);
+        } else if (base == null && unapplied.isEmpty() && node.now() >= resendAt) {
+            resendAt = node.now() + RESEND_MICROS;
+            sources.tell(new Subscribe(Subscribe.Kind.START, height()));
+        }
+    }
+
+    /** Applies the next block that has arrived, and returns its size, or 0 if there is none. */
+    long applyNext() {
+        Blocks.Block block = unapplied.poll();
+        if (block == null) {
+            return 0;
+        }
+        long stamp = block.header().stamp();
+        rows.apply(stamp, block.changes());
+        rows.forgetBefore(stamp - node.limits().micros(Limit.SNAPSHOT_WINDOW_MS));
+        applied = block.header();
+        filler.applied(block);
+        unappliedBytes -= block.bytes();
+        bytesSinceRenewal += block.bytes();
+        if (bytesSinceRenewal >= FeedServer.WINDOW_BYTES / 4) {
+            renew();
+        }
+        node.counters().increment(Counter.FEED_BLOCKS);
+        return block.bytes();
+    }
+
+    void linkDown(int peer) {
+        sourceDown |= peer == source();
+    }
+
+    /**
+     * Sees to the subscription, and returns when to be called again.
+     *
+     * @param wanted a stamp that reads here will want this group to have reached, or 0
+     */
+    long watch(long wanted) {
+        if (node.now() >= renewAt) {
+            renew();
+        }
+        if (!unapplied.isEmpty()) {
+            // It is this node that trails.
+            heardAt = node.now();
+            return renewAt;
+        }
+        if (stamp() >= wanted || (heardAt > trailingSince && stamp() >= wanted - PATIENCE_MICROS / 2)) {
+            trailingSince = NEVER;
+        }
+        if (stamp() < wanted) {
+            trailingSince = Math.min(trailingSince, node.now());
+        }
+        long silenceMicros = Math.clamp(3 * usualGapMicros, PATIENCE_MICROS, IDLE_PATIENCE_MICROS);
+        long overdueAt =
+                Math.min(heardAt + silenceMicros, trailingSince == NEVER ? NEVER : trailingSince + PATIENCE_MICROS);
+        boolean overdue = sourceDown || node.now() >= overdueAt;
+        return Math.min(Math.min(renewAt, overdue ? NEVER : overdueAt), sources.turn(overdue, height()));
+    }
+
+    private long height() {
+        return received == null ? Subscribe.NO_HEIGHT : received.height();
+    }
+
+    private void renew() {
+        renewAt = node.now() + RENEW_MICROS;
+        bytesSinceRenewal = 0;
+        sources.tell(new Subscribe(Subscribe.Kind.RENEW, applied == null ? Subscribe.NO_HEIGHT : applied.height()));
+    }
+
+    private void take(int from, Blocks.Block block) {
+        Header header = block.header();
+        // A header of format 1, such as a new leader's first, does not say what changed. Its root may show that nothing
+        // did.
+        boolean old = header.format() < Header.FORMAT;
+        if (old
+                && !Arrays.equals(
+                        header.root(), Objects.requireNonNull(received).root())) {
+            startAt(header);
+        } else if (Arrays.equals(header.previous(), digest)
+                && (old ? block.changes().isEmpty() : header.covers(block.changes()))) {
+            received = header;
+            digest = header.digest();
+            unapplied.add(block);
+            unappliedBytes += block.bytes();
+        } else {
+            node.counters().increment(Counter.FEED_REJECTIONS);
+            if (stuckSince == NEVER) {
+                LOG.warn(
+                        "height {} from {} does not continue the digests of its group",
+                        header.height(),
+                        node.topology().nodeName(from));
+            }
+            if (isStuck()) {
+                startAt(header);
+            }
+        }
+    }
+
+    /** Notes that what has arrived does not continue the chain, and returns whether nothing has for too long. */
+    private boolean isStuck() {
+        stuckSince = Math.min(stuckSince, node.now());
+        return node.now() - stuckSince >= GAP_MICROS;
+    }
+
+    private void startAt(Header base) {
+        if (received != null) {
+            node.counters().increment(Counter.FEED_RESTARTS);
+            LOG.info(
+                    "has lost track of {} after height {}, and starts again at {}",
+                    Topology.groupName(group),
+                    height(),
+                    base.height());
+        }
+        received = base;
+        applied = base;
+        digest = base.digest();
+        unapplied.clear();
+        unappliedBytes = 0;
+        rows.startAt(base.height(), base.stamp());
+        filler.reset();
+    }
+}

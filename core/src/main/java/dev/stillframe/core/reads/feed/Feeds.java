@@ -1,0 +1,316 @@
+package dev.stillframe.core.reads.feed;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.reads.store.GroupRows;
+import dev.stillframe.core.reads.store.Store;
+import dev.stillframe.core.reads.store.Table;
+import dev.stillframe.core.runtime.frame.Frames;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a node's store up with the groups: all of them on a reader, and elsewhere those that it reads enough. */
+public final class Feeds {
+    private static final Logger LOG = LoggerFactory.getLogger(Feeds.class);
+    private static final long PLAN_MICROS = 500_000;
+    private static final long WATCH_MICROS = 10_000;
+
+    /** What one turn applies, so that a bulk load cannot hold up consensus. It takes about 3 ms. */
+    private static final long TURN_BYTES = 256 << 10;
+
+    /** Enough to keep the threads that check them busy. */
+    private static final int MOST_PIECES = 8;
+
+    /** How long a group that is down keeps a new reader from being ready, and how long anything may. */
+    private static final long SILENT_MICROS = 2_000_000;
+
+    private static final long LONGEST_WARMING_MICROS = 120_000_000;
+
+    private final Node node;
+    private final Store store;
+    private final Frames frames;
+    private final @Nullable Feed[] byGroup;
+    private final @Nullable Interest[] interests;
+    private final List<Feed> followed = new ArrayList<>();
+    private final ArrayDeque<Feed> unapplied = new ArrayDeque<>();
+    private final long startedAt;
+    private long plannedAt;
+    private long planAt;
+    private long watchAt;
+    private long newestStamp;
+    private long missingBytes;
+    private boolean beingRead;
+    private boolean warm;
+
+    public Feeds(Node node, Store store, Frames frames) {
+        this.node = node;
+        this.store = store;
+        this.frames = frames;
+        this.byGroup = new Feed[node.settings().groupRoom()];
+        this.interests = new Interest[byGroup.length];
+        this.startedAt = node.now();
+        this.plannedAt = node.now();
+    }
+
+    /** Whether a reader has once held its full share. Any other node has nothing to wait for. */
+    public boolean isWarm() {
+        return warm || !node.settings().isReader();
+    }
+
+    public void receive(int from, Blocks blocks) {
+        Feed feed = feedOf(from);
+        if (feed != null) {
+            feed.receive(from, blocks);
+            newestStamp = Math.max(newestStamp, feed.stamp());
+            if (!unapplied.contains(feed)) {
+                unapplied.add(feed);
+            }
+        }
+    }
+
+    public void receive(int from, TableSizes sizes) {
+        Feed feed = feedOf(from);
+        if (feed != null) {
+            planAt = feed.filler.isListed() ? planAt : Math.min(planAt, node.now() + WATCH_MICROS);
+            feed.filler.receive(sizes);
+        }
+    }
+
+    public void receive(int from, ProvenPiece piece) {
+        Feed feed = feedOf(from);
+        if (feed != null) {
+            feed.filler.receive(from, piece);
+        }
+    }
+
+    public void linkDown(int peer) {
+        Feed feed = feedOf(peer);
+        if (feed != null) {
+            feed.linkDown(peer);
+            watchAt = node.now();
+        }
+    }
+
+    public void turn() {
+        boolean heard = !unapplied.isEmpty();
+        apply();
+        // A node that follows nothing is not woken for this. Its fetches wake it.
+        boolean dormant = followed.isEmpty() && !node.settings().isReader();
+        if (dormant ? node.now() >= planAt : node.timers().isDue(planAt)) {
+            plan();
+        }
+        if (followed.isEmpty()) {
+            return;
+        }
+        if (heard && (beingRead || !warm)) {
+            watchAt = Math.min(watchAt, node.now() + WATCH_MICROS);
+        }
+        if (node.timers().isDue(watchAt)) {
+            watch();
+        }
+        if (missingBytes > 0) {
+            fill();
+        }
+    }
+
+    public void gauges(ObjLongConsumer<String> gauge) {
+        gauge.accept("store_bytes", store.usedBytes());
+        gauge.accept("store_capacity_bytes", store.capacityBytes());
+        gauge.accept("store_hot_bytes", store.hotBytes());
+        gauge.accept("store_version_bytes", store.versionBytes());
+        gauge.accept("store_heap_bytes", store.heapBytes());
+        gauge.accept("store_unfilled_bytes", missingBytes);
+        List<Table> tables =
+                followed.stream().flatMap(feed -> feed.rows.tables().stream()).toList();
+        long whole =
+                tables.stream().filter(table -> table.unfilledFrom() == null).count();
+        gauge.accept("store_whole_tables", whole);
+        gauge.accept("store_other_tables", tables.size() - whole);
+        gauge.accept("feed_groups", followed.size());
+        gauge.accept(
+                "feed_unapplied_bytes",
+                followed.stream().mapToLong(Feed::unappliedBytes).sum());
+        long oldest = followed.stream()
+                .mapToLong(Feed::stamp)
+                .filter(stamp -> stamp > 0)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        gauge.accept("feed_lag_ms", Math.max(0, node.clock().now() - oldest) / 1000);
+    }
+
+    public List<String> warnings() {
+        List<String> warnings = new ArrayList<>();
+        if (!isWarm()) {
+            warnings.add(
+                    "it is filling its store, and has about " + Math.ceilDiv(missingBytes, 1 << 20) + " MiB to go");
+        }
+        for (Feed feed : followed) {
+            if (feed.silentMicros() > SILENT_MICROS && node.settings().isReader()) {
+                warnings.add("no replica of " + Topology.groupName(feed.group) + " is sending it blocks");
+            }
+        }
+        return warnings;
+    }
+
+    private @Nullable Feed feedOf(int peer) {
+        return node.topology().isVoter(peer) ? byGroup[node.topology().groupOf(peer)] : null;
+    }
+
+    /** Groups take turns, so that one which is being loaded delays no other. */
+    private void apply() {
+        long bytes = 0;
+        while (!unapplied.isEmpty() && bytes < TURN_BYTES) {
+            Feed feed = unapplied.removeFirst();
+            long blockBytes = feed.applyNext();
+            bytes += blockBytes;
+            if (blockBytes > 0) {
+                interestIn(feed.group).applied(blockBytes);
+            }
+            if (feed.unappliedBytes() > 0) {
+                unapplied.add(feed);
+            }
+            Header applied = feed.applied();
+            if (applied != null) {
+                frames.followed(feed.group, applied.stamp());
+            }
+        }
+        if (!unapplied.isEmpty()) {
+            node.timers().wakeIn(0);
+        }
+    }
+
+    private void watch() {
+        watchAt = Long.MAX_VALUE;
+        for (Feed feed : followed) {
+            if (node.topology().hasGroup(feed.group)) {
+                watchAt = Math.min(watchAt, Math.min(feed.watch(beingRead ? newestStamp : 0), feed.filler.watch()));
+            }
+        }
+        watchAt = Math.max(watchAt, node.now() + WATCH_MICROS);
+        node.timers().wakeAt(watchAt);
+    }
+
+    /** Keeps a few pieces under way, of the tables that rank highest. */
+    private void fill() {
+        long busy = followed.stream().filter(feed -> feed.filler.isBusy()).count();
+        for (; busy < MOST_PIECES; busy++) {
+            Filler best = followed.stream()
+                    .filter(feed -> node.topology().hasGroup(feed.group) && feed.filler.mayAsk())
+                    .map(feed -> feed.filler)
+                    .min(Comparator.comparingInt(filler -> Objects.requireNonNull(filler.next()).rank))
+                    .orElse(null);
+            if (best == null) {
+                break;
+            }
+            best.ask();
+        }
+        if (followed.stream().allMatch(feed -> feed.filler.next() == null)) {
+            missingBytes = 0;
+            checkWarm();
+        }
+    }
+
+    /** Chooses the groups to follow and the tables to hold, by the reads since the last time. */
+    private void plan() {
+        long elapsedMicros = node.now() - plannedAt;
+        plannedAt = node.now();
+        planAt = node.now() + PLAN_MICROS;
+        beingRead = false;
+        List<Holding> tables = new ArrayList<>();
+        List.copyOf(followed).stream()
+                .filter(feed -> !node.topology().hasGroup(feed.group))
+                .forEach(this::unfollow);
+        for (int group : node.topology().groupNumbers()) {
+            review(group, elapsedMicros, tables);
+        }
+        List<Holding> chosen =
+                Share.choose(tables, store.wholeRoomBytes(), node.settings().isReader(), node.now());
+        Set<Holding> kept = new HashSet<>(chosen);
+        tables.stream()
+                .filter(table -> table.isBegun() && !kept.contains(table))
+                .forEach(Holding::drop);
+        missingBytes = 0;
+        for (Holding table : chosen) {
+            if (!table.isWhole()) {
+                table.filler.want(table);
+                missingBytes += Math.max(1, table.bytes() - table.table.wholeBytes());
+            }
+        }
+        checkWarm();
+        if (!followed.isEmpty()) {
+            node.timers().wakeAt(planAt);
+        }
+    }
+
+    private void review(int group, long elapsedMicros, List<Holding> tables) {
+        GroupRows rows = store.group(group);
+        Feed feed = byGroup[group];
+        boolean asked = rows.takeAsked();
+        beingRead |= asked;
+        long reads = 0;
+        Collection<Holding> holdings = feed == null ? List.of() : feed.filler.review();
+        for (Holding holding : holdings) {
+            reads += holding.count(node.now(), elapsedMicros);
+        }
+        if (feed == null && asked) {
+            reads = rows.tables().stream().mapToLong(Table::takeReads).sum();
+        }
+        boolean follows = node.settings().isReader()
+                || ((asked || feed != null) && interestIn(group).follows(reads, node.now()));
+        if (feed == null && follows) {
+            follow(group);
+        } else if (feed != null && !follows) {
+            unfollow(feed);
+        } else if (feed != null && feed.filler.isListed()) {
+            tables.addAll(holdings);
+        }
+    }
+
+    private void follow(int group) {
+        Feed feed = new Feed(node, store, group);
+        byGroup[group] = feed;
+        followed.add(feed);
+        watchAt = node.now();
+    }
+
+    private void unfollow(Feed feed) {
+        frames.unfollowed(feed.group);
+        feed.stop();
+        byGroup[feed.group] = null;
+        followed.remove(feed);
+        unapplied.remove(feed);
+    }
+
+    private Interest interestIn(int group) {
+        Interest interest = interests[group];
+        if (interest == null) {
+            interest = new Interest();
+            interests[group] = interest;
+        }
+        return interest;
+    }
+
+    private void checkWarm() {
+        if (warm || !node.settings().isReader()) {
+            return;
+        }
+        boolean filled =
+                followed.stream().allMatch(feed -> feed.silentMicros() > SILENT_MICROS || feed.filler.isFull());
+        if ((filled && followed.stream().anyMatch(feed -> feed.filler.isFull()))
+                || node.now() - startedAt > LONGEST_WARMING_MICROS) {
+            warm = true;
+            LOG.info("holds {} MiB of rows after {} ms", store.usedBytes() >> 20, (node.now() - startedAt) / 1000);
+        }
+    }
+}

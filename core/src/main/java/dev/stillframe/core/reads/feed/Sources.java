@@ -1,0 +1,155 @@
+package dev.stillframe.core.reads.feed;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.List;
+
+/**
+ * Which replica of one group this node hears. It never leaves a source on suspicion. It subscribes to a rival as well, and
+ * moves there only if that one stays ahead, since a stall is more often the whole group's. Readers share a home replica in each group, so that few followers wake for them, and
+ * that one is tried again from time to time.
+ */
+final class Sources {
+    private static final int NONE = Topology.NO_NODE;
+    private static final int READERS_PER_SOURCE = 8;
+    private static final long FIRST_RIVAL_MICROS = 40_000;
+    private static final long LAST_RIVAL_MICROS = 160_000;
+    private static final long LEAD_MICROS = 20_000;
+    private static final long NO_LEAD = Long.MAX_VALUE;
+    private static final long HOME_TRIAL_MICROS = 600_000;
+    private static final long FIRST_RETURN_MICROS = 2_000_000;
+    private static final long LAST_RETURN_MICROS = 32_000_000;
+
+    private final Node node;
+    private final int group;
+    private int source;
+    private int rival = NONE;
+    private int rivalsTried;
+
+    /** A height that the rival has delivered and the source has not. */
+    private long leadHeight = NO_LEAD;
+
+    private long rivalUntil;
+    private long returnAt;
+    private long returnGapMicros = FIRST_RETURN_MICROS;
+    private long homeSince;
+
+    Sources(Node node, int group) {
+        this.node = node;
+        this.group = group;
+        this.source = home();
+    }
+
+    int source() {
+        return source;
+    }
+
+    /** Tells the source, and a rival if there is one. */
+    void tell(Subscribe message) {
+        send(source, message);
+        if (rival != NONE) {
+            send(rival, message);
+        }
+    }
+
+    /** Hears that a replica has delivered up to a height, when this node had {@code before}. */
+    void delivered(int from, long height, long before) {
+        if (from == source && height >= leadHeight) {
+            leadHeight = NO_LEAD;
+        } else if (from == rival && from == home() && height >= before) {
+            promoteRival();
+        } else if (from == rival && height > before && leadHeight == NO_LEAD) {
+            leadHeight = height;
+            rivalUntil = node.now() + LEAD_MICROS;
+        }
+    }
+
+    private void promoteRival() {
+        int from = rival;
+        if (source == home()) {
+            // One that fails again soon after it was taken back is left for longer.
+            boolean relapsed = homeSince > 0 && node.now() - homeSince < LAST_RETURN_MICROS;
+            returnGapMicros = relapsed ? Math.min(2 * returnGapMicros, LAST_RETURN_MICROS) : FIRST_RETURN_MICROS;
+        }
+        homeSince = from == home() ? node.now() : homeSince;
+        returnAt = node.now() + returnGapMicros;
+        rival = source;
+        source = from;
+        dismissRival();
+        rivalsTried = 0;
+        node.counters().increment(Counter.FEED_MOVES);
+    }
+
+    /** Starts and ends trials, and returns when to be called again. {@code height} is the last that this node has. */
+    long turn(boolean overdue, long height) {
+        if (leadHeight != NO_LEAD && node.now() >= rivalUntil) {
+            promoteRival();
+        }
+        if (rival != NONE && node.now() < rivalUntil && (leadHeight != NO_LEAD || !overdue || rivalsTried > 0)) {
+            return rivalUntil;
+        }
+        if (overdue) {
+            if (node.now() >= rivalUntil || rivalsTried == 0) {
+                challenge(
+                        nextRival(),
+                        height,
+                        Math.min(FIRST_RIVAL_MICROS << Math.min(rivalsTried++, 8), LAST_RIVAL_MICROS));
+            }
+            return rivalUntil;
+        }
+        dismissRival();
+        rivalsTried = 0;
+        if (source == home()) {
+            return Long.MAX_VALUE;
+        }
+        if (node.now() >= returnAt) {
+            returnAt = node.now() + returnGapMicros;
+            challenge(home(), height, HOME_TRIAL_MICROS);
+            return rivalUntil;
+        }
+        return returnAt;
+    }
+
+    /** The source itself has its turn among the rivals, since what it last sent may have been lost. */
+    private int nextRival() {
+        List<Integer> nodes = node.topology().votersOf(group);
+        return nodes.get((nodes.indexOf(source) + 1 + rivalsTried % nodes.size()) % nodes.size());
+    }
+
+    private void challenge(int replica, long height, long trialMicros) {
+        if (replica != rival) {
+            dismissRival();
+        }
+        rival = replica == source ? NONE : replica;
+        rivalUntil = node.now() + trialMicros;
+        send(replica, new Subscribe(Subscribe.Kind.START, height));
+    }
+
+    private void dismissRival() {
+        leadHeight = NO_LEAD;
+        if (rival != NONE) {
+            send(rival, new Subscribe(Subscribe.Kind.STOP, Subscribe.NO_HEIGHT));
+            rival = NONE;
+        }
+    }
+
+    private void send(int replica, Subscribe message) {
+        if (node.topology().hasNode(replica)) {
+            node.send(replica, message);
+        }
+    }
+
+    /** A node that is no reader hears the replica that it fetches from, so that one batch can carry both. */
+    private int home() {
+        Topology topology = node.topology();
+        if (group == node.group() || !node.settings().isReader()) {
+            return group == node.group()
+                    ? node.self()
+                    : topology.node(group, node.settings().replica() % topology.voting());
+        }
+        int follower =
+                topology.readers().indexOf(node.self()) / READERS_PER_SOURCE % Math.max(1, topology.voting() - 1);
+        return topology.node(group, (topology.preferredLeader(group) + 1 + follower) % topology.voting());
+    }
+}

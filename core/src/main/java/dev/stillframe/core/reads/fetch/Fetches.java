@@ -1,0 +1,177 @@
+package dev.stillframe.core.reads.fetch;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.reads.store.Store;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** Gets the rows that a node's lanes lack: from its own group's state, from a feed that is about to bring them, or else from a replica. */
+public final class Fetches {
+    /** A feed that is later than this for a frame has probably stalled, and a replica may do better. */
+    private static final long FEED_PATIENCE_MICROS = 40_000;
+
+    private record Held(Errand errand, long untilMicros) {}
+
+    private final Node node;
+    private final Store store;
+    private final Cursor cursor;
+    private final @Nullable OwnRows own;
+    private final SteadyReplica.RoundTrip everywhere = new SteadyReplica.RoundTrip(256);
+    private final AtomicReferenceArray<Upstream> upstreams;
+    private final Rounds rounds;
+    private final BitSet active = new BitSet();
+
+    /** Like the errands under way, these are bounded by the reads that the lanes have admitted. */
+    private final List<Held> held = new ArrayList<>();
+
+    private final AtomicLong loanEpoch = new AtomicLong();
+
+    /** {@code own} is null on a node that has no group. */
+    public Fetches(Node node, Store store, @Nullable OwnRows own) {
+        this.node = node;
+        this.store = store;
+        this.cursor = store.cursor();
+        this.own = own;
+        this.rounds = new Rounds(node.timers());
+        this.upstreams = new AtomicReferenceArray<>(node.settings().groupRoom());
+    }
+
+    public void start(Errand errand) {
+        if (errand.awaitsFeed) {
+            held.add(new Held(errand, node.now() + FEED_PATIENCE_MICROS));
+        } else {
+            send(errand);
+        }
+    }
+
+    public void fetched(int from, Decoder answer) {
+        long id = answer.i64();
+        Upstream upstream = upstreamOf(from);
+        Errand errand = upstream == null ? null : upstream.answered(from, id);
+        if (errand != null) {
+            Fetched.Served served = errand.parse(from, answer);
+            for (int i = 0; i < served.values().size(); i++) {
+                store.offer(
+                        errand.group,
+                        errand.rows().get(i).key(),
+                        served.values().get(i),
+                        errand.frame);
+            }
+            rounds.answered(errand);
+            errand.end(served);
+        }
+    }
+
+    public void behind(int from, Behind behind) {
+        Upstream upstream = upstreamOf(from);
+        if (upstream != null) {
+            upstream.behind(from, behind);
+        }
+    }
+
+    public void linkDown(int peer) {
+        if (node.topology().isVoter(peer)) {
+            upstream(node.topology().groupOf(peer)).linkDown(node.topology().replicaOf(peer));
+        }
+    }
+
+    public void turn() {
+        if (!held.isEmpty()) {
+            held.removeIf(this::release);
+        }
+        for (Errand errand : rounds.take()) {
+            upstream(errand.group).start(errand);
+            active.set(errand.group);
+        }
+        for (int group = active.nextSetBit(0); group >= 0; group = active.nextSetBit(group + 1)) {
+            active.set(group, upstream(group).turn());
+        }
+    }
+
+    /** Takes back what was lent of this node's own state, if that has been found damaged. */
+    public void checkLoans() {
+        if (own != null && !own.serving().getAsBoolean()) {
+            loanEpoch.incrementAndGet();
+        }
+    }
+
+    /** Any thread. */
+    public long loanEpoch() {
+        return loanEpoch.get();
+    }
+
+    /** Whether any fetch is under way. */
+    public boolean isBusy() {
+        return !active.isEmpty();
+    }
+
+    /** The replica of a group that this node asks. */
+    public int steadyReplica(int group) {
+        return upstream(group).steadyReplica();
+    }
+
+    /** Any thread: why a group is not answering, or null if it is. */
+    public @Nullable String trouble(int group) {
+        Upstream upstream = upstreams.get(group);
+        return upstream == null ? null : upstream.trouble();
+    }
+
+    /** Whether a group's trouble has lasted for longer than a silent group is waited for. */
+    public boolean isSilent(int group) {
+        return upstream(group).isSilent();
+    }
+
+    public int count() {
+        return held.size()
+                + rounds.count()
+                + active.stream().map(group -> upstream(group).count()).sum();
+    }
+
+    private boolean release(Held waiting) {
+        Errand errand = waiting.errand();
+        if (cursor.sealed(errand.group) >= errand.frame) {
+            errand.end(new Fetched.CaughtUp());
+        } else if (node.timers().isDue(waiting.untilMicros())) {
+            send(errand);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void send(Errand errand) {
+        AppliedBlock block = own != null && errand.group == node.group() ? own.at(errand.frame) : null;
+        if (block != null) {
+            errand.end(new Fetched.Lent(block.height(), block.state(), loanEpoch.get()));
+            return;
+        }
+        node.counters()
+                .add(
+                        Counter.ROWS_FETCHED,
+                        errand.rows().size() + errand.ranges().size());
+        rounds.add(errand);
+    }
+
+    private Upstream upstream(int group) {
+        Upstream upstream = upstreams.getPlain(group);
+        if (upstream == null) {
+            upstream = new Upstream(node, group, new SteadyReplica(node, group, everywhere));
+            upstreams.set(group, upstream);
+        }
+        return upstream;
+    }
+
+    private @Nullable Upstream upstreamOf(int peer) {
+        return node.topology().isVoter(peer)
+                ? upstreams.getPlain(node.topology().groupOf(peer))
+                : null;
+    }
+}

@@ -1,0 +1,208 @@
+package dev.stillframe.core.reads.fetch;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.RowBatch;
+import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.runtime.frame.Horizon;
+import dev.stillframe.core.runtime.link.Tag;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves this group's certified rows to other nodes, without ever crowding out consensus or updates. A turn serves only so
+ * much, all turns together take only part of the thread's time, and long scans run on a worker. What would then wait too
+ * long is turned away, which costs next to nothing.
+ */
+public final class RowServer {
+    private static final int MOST_WAITING = 4096;
+
+    /** How long a fetch waits for this replica to seal its frame, and then for its turn. */
+    private static final long SEAL_WAIT_MICROS = 100_000;
+
+    private static final long QUEUE_WAIT_MICROS = 50_000;
+
+    /** This many may wait until their deadlines. A few slow scans, or a pause, are no overload. */
+    private static final int SHORT_QUEUE = 8;
+
+    /** The rows, or the first rows of scans, that are sought together. They take about a millisecond. */
+    private static final int TURN_ROWS = 1024;
+
+    private static final int TURN_BYTES = 2 << 20;
+    private static final int BUSIEST_PERCENT = 60;
+    private static final long BURST_MICROS = 10_000;
+
+    private record Waiting(int from, Fetch fetch, long deadlineAt, long untilMicros) {}
+
+    /** A fetch whose rows are in a {@link RowBatch} from number {@code first} on. */
+    private record Ready(Waiting asked, AppliedBlock block, int first) {}
+
+    private final Node node;
+    private final Ledger ledger;
+    private final Horizon horizon;
+    private final BooleanSupplier serving;
+    private final ArrayDeque<Waiting> unsealed = new ArrayDeque<>();
+    private final ArrayDeque<Waiting> light = new ArrayDeque<>();
+    private final ArrayDeque<Waiting> heavy = new ArrayDeque<>();
+    private Encoder answer = new Encoder();
+    private boolean workerIsBusy;
+
+    /** The time up to which the thread's share for fetches is spent. It lies in the past while there is some to spare. */
+    private long spentUntil;
+
+    public RowServer(Node node, Ledger ledger, Horizon horizon, BooleanSupplier serving) {
+        this.node = node;
+        this.ledger = ledger;
+        this.horizon = horizon;
+        this.serving = serving;
+    }
+
+    public void fetch(int from, Fetch fetch) {
+        horizon.beEager();
+        long deadlineAt =
+                node.now() + Math.clamp(fetch.allowedMicros(), 0, node.limits().micros(Limit.MAX_DEADLINE_MS));
+        Waiting asked = new Waiting(from, fetch, deadlineAt, node.now() + (expectsSeals() ? SEAL_WAIT_MICROS : 0));
+        if (count() >= MOST_WAITING) {
+            turnAway(asked);
+        } else if (ledger.hasSealed(fetch.frame())) {
+            queue(asked, light);
+        } else {
+            unsealed.add(asked);
+        }
+    }
+
+    public int count() {
+        return unsealed.size() + light.size() + heavy.size();
+    }
+
+    public void turn() {
+        if (count() == 0) {
+            return;
+        }
+        unsealed.removeIf(this::hasWaitedForSeal);
+        shed(light);
+        if (!light.isEmpty() && node.timers().isDue(spentUntil)) {
+            long start = node.host().monotonicMicros();
+            serveLight();
+            long spent = (node.host().monotonicMicros() - start) * 100 / BUSIEST_PERCENT;
+            spentUntil = Math.max(spentUntil, start - BURST_MICROS) + spent;
+            if (!light.isEmpty()) {
+                node.timers().wakeIn(spentUntil - node.now());
+            }
+        }
+        shed(heavy);
+        serveHeavy();
+    }
+
+    private boolean expectsSeals() {
+        return serving.getAsBoolean() && horizon.isInTouch();
+    }
+
+    private boolean hasWaitedForSeal(Waiting asked) {
+        if (ledger.hasSealed(asked.fetch().frame())) {
+            queue(asked, light);
+        } else if (node.timers().isDue(asked.untilMicros())) {
+            decline(asked);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void queue(Waiting asked, ArrayDeque<Waiting> queue) {
+        queue.add(new Waiting(asked.from(), asked.fetch(), asked.deadlineAt(), node.now() + QUEUE_WAIT_MICROS));
+    }
+
+    private void shed(ArrayDeque<Waiting> queue) {
+        while (queue.size() > SHORT_QUEUE
+                && node.timers().isDue(queue.getFirst().untilMicros())) {
+            turnAway(queue.removeFirst());
+        }
+    }
+
+    private void serveLight() {
+        RowBatch rows = new RowBatch();
+        List<Ready> ready = new ArrayList<>();
+        for (int sought = 0; !light.isEmpty() && sought < TURN_ROWS; ) {
+            Waiting asked = light.removeFirst();
+            AppliedBlock block = blockFor(asked);
+            if (block != null) {
+                ready.add(new Ready(asked, block, rows.size()));
+                asked.fetch().keys().forEach(key -> rows.add(block.state(), key));
+                sought += 1 + Answering.lightRows(asked.fetch());
+            }
+        }
+        int served = 0;
+        for (long bytes = 0; served < ready.size() && bytes < TURN_BYTES; served++) {
+            Ready next = ready.get(served);
+            AppliedBlock block = next.block();
+            int count =
+                    Answering.tryLight(next.asked().fetch(), block.height(), block.state(), rows, next.first(), answer);
+            bytes += answer.size();
+            if (count == Answering.TOO_HEAVY) {
+                queue(next.asked(), heavy);
+            } else {
+                send(next.asked(), answer, count);
+            }
+            answer = answer.size() > TURN_BYTES / 16 ? new Encoder() : answer;
+        }
+        ready.subList(served, ready.size()).reversed().forEach(left -> light.addFirst(left.asked()));
+    }
+
+    private void serveHeavy() {
+        while (!workerIsBusy && !heavy.isEmpty()) {
+            Waiting asked = heavy.removeFirst();
+            AppliedBlock block = blockFor(asked);
+            if (block != null) {
+                workerIsBusy = true;
+                Snapshot state = block.state();
+                Encoder out = new Encoder();
+                node.host()
+                        .fillWorker()
+                        .submit(() -> Answering.heavy(asked.fetch(), block.height(), state, out), count -> {
+                            workerIsBusy = false;
+                            if (serving.getAsBoolean()) {
+                                send(asked, out, count);
+                            }
+                        });
+            }
+        }
+    }
+
+    /** The height to answer from, or null if the fetch has been dropped or declined. */
+    private @Nullable AppliedBlock blockFor(Waiting asked) {
+        if (node.now() > asked.deadlineAt()) {
+            node.counters().increment(Counter.FETCHES_SHED);
+            return null;
+        }
+        AppliedBlock block =
+                serving.getAsBoolean() ? ledger.atFrame(asked.fetch().frame()) : null;
+        if (block == null || !block.isSound()) {
+            decline(asked);
+            return null;
+        }
+        return block;
+    }
+
+    private void send(Waiting asked, Encoder out, int count) {
+        node.counters().add(Counter.ROWS_SERVED, count);
+        node.outbox().send(asked.from(), Tag.FETCHED, out);
+    }
+
+    private void decline(Waiting asked) {
+        boolean tooOld = asked.fetch().frame() < ledger.oldest().stamp();
+        node.send(asked.from(), new Behind(asked.fetch().id(), tooOld, expectsSeals(), false));
+    }
+
+    private void turnAway(Waiting asked) {
+        node.counters().increment(Counter.FETCHES_SHED);
+        node.send(asked.from(), new Behind(asked.fetch().id(), false, expectsSeals(), true));
+    }
+}

@@ -1,0 +1,60 @@
+package dev.stillframe.core.reads.proof;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.runtime.call.Json;
+import java.util.List;
+
+/**
+ * All that it takes to run a read again, and to trust the rows that it runs on.
+ *
+ * @param cluster names one history of a cluster, so that evidence from before and after a restore cannot be mixed
+ * @param node the node that ran the read. Its group decides the shard of a call with a null key
+ * @param groups one for each of the answer's heights
+ */
+public record Proof(byte[] cluster, int node, Call call, List<Evidence> groups) {
+    public static final int FORMAT = 1;
+
+    /** The most that the rows of one proof may take, before base64. */
+    public static final int MOST_BYTES = 8 << 20;
+
+    /**
+     * What the client asked.
+     *
+     * @param argument JSON, exactly as it was sent
+     */
+    public record Call(String service, String method, String argument, String caller) {}
+
+    /**
+     * What the answering node signs. Certificates cannot cover the call, the frame or the token, and several may fit
+     * the same rows. This signature is why nobody can swap them afterwards.
+     */
+    public byte[] statement(long frame, String token) {
+        Encoder out = new Encoder().string("stillframe answer").varint(FORMAT);
+        out.bytes(cluster).varint(node).i64(frame).string(token);
+        out.string(call.service).string(call.method).string(call.argument).string(call.caller);
+        return Sha256.of(out.list(groups, Evidence::write).toBytes());
+    }
+
+    /** The {@code proof} of an answer. {@code signature} is the node's, of the {@link #statement}. */
+    public byte[] toJson(Topology topology, byte[] signature) {
+        return Json.object(out -> {
+            out.writeNumberField("format", FORMAT);
+            out.writeObjectFieldStart("call");
+            out.writeStringField("service", call.service);
+            out.writeStringField("method", call.method);
+            out.writeStringField("argument", call.argument);
+            out.writeStringField("caller", call.caller);
+            out.writeEndObject();
+            out.writeBinaryField("cluster", cluster);
+            out.writeStringField("node", topology.nodeName(node));
+            out.writeBinaryField("signature", signature);
+            out.writeArrayFieldStart("groups");
+            for (Evidence evidence : groups) {
+                evidence.writeJson(topology, out);
+            }
+            out.writeEndArray();
+        });
+    }
+}

@@ -1,0 +1,11 @@
+package dev.stillframe.core.reads.proof;
+
+import dev.stillframe.core.reads.chain.Reading;
+import dev.stillframe.core.reads.chain.Terms;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.call.Request;
+import java.util.List;
+
+/** An answer that wants a proof, with all that its read saw. */
+public record Proven(Request request, Terms terms, Heights heights, List<Reading> readings, Answer answer) {}

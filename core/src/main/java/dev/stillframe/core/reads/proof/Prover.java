@@ -1,0 +1,223 @@
+package dev.stillframe.core.reads.proof;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.reads.chain.Reading;
+import dev.stillframe.core.reads.chain.Terms;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.frame.Tokens;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Adds proofs to the answers of reads that this node has run. */
+final class Prover {
+    private static final int MOST_OPEN = 256;
+    private static final int HEAP_PER_HELD_BYTE = 32;
+    private static final long FIRST_PATIENCE_MICROS = 40_000;
+    private static final long MOST_PATIENCE_MICROS = 320_000;
+
+    /** An answer that waits for its proof. */
+    private static final class Proving {
+        final Proof.Call call;
+        final Terms terms;
+        final Answer answer;
+        final Consumer<Response> done;
+        final TreeMap<Integer, Canvass> missing = new TreeMap<>();
+        final List<Evidence> found = new ArrayList<>();
+        long patienceMicros = FIRST_PATIENCE_MICROS;
+        long retryAt;
+        long bytes;
+
+        Proving(Proof.Call call, Terms terms, Answer answer, Consumer<Response> done) {
+            this.call = call;
+            this.terms = terms;
+            this.answer = answer;
+            this.done = done;
+        }
+    }
+
+    private final Node node;
+    private final Tokens tokens;
+    private final Signer signer;
+    private final Map<Long, Proving> open = new LinkedHashMap<>();
+
+    /** By group, the replica that last sent rows. */
+    private final int[] sources;
+
+    private long nextId;
+
+    Prover(Node node, Tokens tokens, Signer signer) {
+        this.node = node;
+        this.tokens = tokens;
+        this.signer = signer;
+        this.sources = new int[node.settings().groupRoom()];
+        Arrays.fill(sources, node.settings().replica());
+        // A late answer to an earlier run of this node must not match anything.
+        this.nextId = node.host().random().nextLong();
+    }
+
+    void prove(Proven read, Consumer<Response> done) throws Refusal {
+        if (open.size() >= MOST_OPEN || heldBytes() > mostHeldBytes()) {
+            throw new Refusal(overloaded());
+        }
+        Proving proving = new Proving(callOf(read.request()), read.terms(), read.answer(), done);
+        long id = nextId++;
+        rangesOf(read).forEach((group, ranges) -> {
+            Attest attest = new Attest(id, read.terms().frame(), ranges);
+            proving.missing.put(group, new Canvass(node, group, sources[group], attest));
+        });
+        proving.missing.values().forEach(Canvass::ask);
+        proving.retryAt = node.now() + proving.patienceMicros;
+        open.put(id, proving);
+        recount();
+    }
+
+    void receive(int from, Attested attested) {
+        int group = node.topology().groupOf(from);
+        Proving proving = open.get(attested.id());
+        Canvass canvass = proving == null ? null : proving.missing.get(group);
+        if (proving == null || canvass == null) {
+            return;
+        }
+        int bytes = canvass.receive(from, attested);
+        proving.bytes += bytes;
+        recount();
+        sources[group] = bytes > 0 ? node.topology().replicaOf(from) : sources[group];
+        Evidence evidence = canvass.evidence();
+        if (attested.tooLarge() || proving.bytes > Proof.MOST_BYTES) {
+            end(attested.id(), tooLarge("hold more than " + Proof.MOST_BYTES + " bytes of rows"));
+        } else if (bytes > 0
+                && (heldBytes() > mostHeldBytes() + Proof.MOST_BYTES
+                        || !node.memory().mayGrow(proving.bytes, 0))) {
+            end(attested.id(), overloaded());
+        } else if (evidence != null) {
+            proving.missing.remove(group);
+            proving.found.add(evidence);
+            if (proving.missing.isEmpty()) {
+                sign(attested.id(), proving);
+            }
+        }
+    }
+
+    void turn() {
+        List<Long> late = new ArrayList<>();
+        open.forEach((id, proving) -> {
+            if (node.timers().isDue(proving.terms.deadlineAt())) {
+                late.add(id);
+            } else if (node.timers().isDue(proving.retryAt)) {
+                proving.missing.values().forEach(Canvass::retry);
+                proving.patienceMicros = Math.min(2 * proving.patienceMicros, MOST_PATIENCE_MICROS);
+                proving.retryAt = node.now() + proving.patienceMicros;
+                node.timers().wakeAt(proving.retryAt);
+            }
+        });
+        late.forEach(id -> end(id, lateness(Objects.requireNonNull(open.get(id)))));
+    }
+
+    private void sign(long id, Proving proving) {
+        long frame = proving.terms.frame();
+        String token = tokens.issue(frame);
+        proving.found.sort(Comparator.comparingInt(Evidence::group));
+        node.host()
+                .proofWorker()
+                .submit(
+                        () -> {
+                            Proof proof = new Proof(signer.cluster(), node.self(), proving.call, proving.found);
+                            byte[] signature = signer.sign(proof.statement(frame, token));
+                            return withProof(proving.answer, proof.toJson(node.topology(), signature));
+                        },
+                        answer -> end(id, answer));
+    }
+
+    private void end(long id, Response response) {
+        Proving proving = open.remove(id);
+        if (proving != null) {
+            recount();
+            node.counters().add(Counter.PROOFS, response instanceof Answer ? 1 : 0);
+            proving.done.accept(response);
+        }
+    }
+
+    /** A proof is copied several times on its way into an answer. */
+    private long mostHeldBytes() {
+        return Math.min(2L * Proof.MOST_BYTES, node.settings().heapBytes() / HEAP_PER_HELD_BYTE);
+    }
+
+    private void recount() {
+        node.memory().holds(Memory.Holder.PROOFS, heldBytes());
+    }
+
+    private long heldBytes() {
+        return open.values().stream()
+                .mapToLong(proving -> HeapBytes.of(proving.bytes) + HeapBytes.of(proving.answer.json().length))
+                .sum();
+    }
+
+    private static Proof.Call callOf(Request request) throws Refusal {
+        String argument = new String(request.argument(), UTF_8);
+        if (!Arrays.equals(argument.getBytes(UTF_8), request.argument())) {
+            throw new Refusal(Code.BAD_REQUEST, "a proof quotes the argument, so it must be well-formed UTF-8");
+        }
+        return new Proof.Call(request.service(), request.method(), argument, request.caller());
+    }
+
+    /** What the chain read in each group that it touched. That includes the row which names the group's code. */
+    private static Map<Integer, List<Range>> rangesOf(Proven read) {
+        Map<Integer, List<Range>> ranges = new TreeMap<>();
+        Heights heights = read.heights();
+        for (int group = heights.next(0); group >= 0; group = heights.next(group + 1)) {
+            ranges.put(group, new ArrayList<>(List.of(Range.of(Deployment.key()))));
+        }
+        for (Reading reading : read.readings()) {
+            Objects.requireNonNull(ranges.get(reading.group())).add(reading.range());
+        }
+        return ranges;
+    }
+
+    /** Adds a last field to the answer's object. */
+    private static Answer withProof(Answer answer, byte[] proof) {
+        return new Answer(new Encoder(answer.json().length + proof.length + 16)
+                .raw(answer.json(), 0, answer.json().length - 1)
+                .raw(",\"proof\":".getBytes(UTF_8))
+                .raw(proof)
+                .u8('}')
+                .toBytes());
+    }
+
+    private static Failure lateness(Proving proving) {
+        return proving.missing.isEmpty()
+                ? new Failure(Code.DEADLINE, "the proof was not signed by the deadline")
+                : new Failure(
+                        Code.UNAVAILABLE,
+                        "the proof ran out of time: "
+                                + proving.missing.firstEntry().getValue().shortfall());
+    }
+
+    private static Failure tooLarge(String how) {
+        return new Failure(Code.OVER_BUDGET, "the proof would " + how + ": read less at a time, or ask for no proof");
+    }
+
+    private static Failure overloaded() {
+        return new Failure(Code.OVERLOADED, "this node has too many proofs under way");
+    }
+}

@@ -1,0 +1,60 @@
+package dev.stillframe.core.reads.proof;
+
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.ledger.Header;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.spec.EdECPrivateKeySpec;
+import java.security.spec.NamedParameterSpec;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's signing key, which only the proof worker uses. The JDK's Ed25519 is slow, but Bouncy Castle's takes so long
+ * to load that a node's first proof could miss its deadline.
+ */
+public final class Signer {
+    private static final int CLUSTER_BYTES = 12;
+    private static final int KEPT_HEIGHTS = 64;
+
+    private final Settings settings;
+    private final LinkedHashMap<Long, byte[]> byHeight = new LinkedHashMap<>();
+    private java.security.@Nullable Signature ed25519;
+
+    public Signer(Settings settings) {
+        this.settings = settings;
+    }
+
+    /** See {@link Proof#cluster}. */
+    byte[] cluster() {
+        Encoder secret = new Encoder().string("stillframe cluster").bytes(settings.tokenSecret());
+        return Arrays.copyOf(Sha256.of(secret.toBytes()), CLUSTER_BYTES);
+    }
+
+    /** Signs a height that this replica has certified, and whose digest therefore never changes. */
+    byte[] certify(Header header) {
+        byte[] signature = byHeight.computeIfAbsent(
+                header.height(), _ -> sign(Signature.statement(cluster(), settings.group(), header.digest())));
+        if (byHeight.size() > KEPT_HEIGHTS) {
+            byHeight.pollFirstEntry();
+        }
+        return signature;
+    }
+
+    public byte[] sign(byte[] statement) {
+        try {
+            if (ed25519 == null) {
+                ed25519 = java.security.Signature.getInstance("Ed25519");
+                ed25519.initSign(KeyFactory.getInstance("Ed25519")
+                        .generatePrivate(new EdECPrivateKeySpec(NamedParameterSpec.ED25519, settings.signingKey())));
+            }
+            ed25519.update(statement);
+            return ed25519.sign();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has Ed25519, and any 32 bytes are a key", e);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package dev.stillframe.core.reads.read;
+
+import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.reads.chain.Conclusion;
+import dev.stillframe.core.reads.chain.Question;
+import dev.stillframe.core.reads.chain.Terms;
+import dev.stillframe.core.reads.chain.Trail;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Has the reads of this node's updates run: by a reader, in one round trip, or else by one of its own lanes. */
+public final class Inquiries {
+
+    /** The questions that one try of one update asked in one turn. */
+    public final class Asked {
+        private final Terms terms;
+        private final List<Question> questions = new ArrayList<>();
+        private final List<Consumer<Conclusion>> askers = new ArrayList<>();
+
+        /** Set once it runs on this node. */
+        private @Nullable Supplier<@Nullable Task> task;
+
+        private final long askedAt = node.now();
+        private boolean concluded;
+
+        private Asked(Terms terms) {
+            this.terms = terms;
+        }
+
+        /**
+         * Whether it may be waiting for a group that does not answer, or whose seals have stopped. What a reader is slow
+         * with may be waiting for any group.
+         */
+        public boolean mayAwaitSilentGroup(IntPredicate unsealed) {
+            IntPredicate silent = unsealed.or(reads.fetches::isSilent);
+            if (concluded) {
+                return false;
+            }
+            if (task != null) {
+                return task.get() instanceof InquiryTask running && running.mayAwait(silent);
+            }
+            return node.now() - askedAt > RelayTargets.LEAST_PATIENCE_MICROS
+                    && node.topology().groupNumbers().stream().anyMatch(silent::test);
+        }
+    }
+
+    private final Node node;
+    private final Reads reads;
+    private final HomeReads homeReads = new HomeReads();
+    private final List<Asked> gathered = new ArrayList<>();
+
+    Inquiries(Reads reads) {
+        this.node = reads.node;
+        this.reads = reads;
+    }
+
+    /**
+     * {@code done} is called in a later turn, by the deadline. What the call spent has then been taken from the budget.
+     * Questions in a row that share a budget go together.
+     */
+    public Asked ask(Question question, Terms terms, Consumer<Conclusion> done) {
+        if (gathered.isEmpty() || gathered.getLast().terms.budget() != terms.budget()) {
+            gathered.add(new Asked(terms));
+        }
+        Asked asked = gathered.getLast();
+        asked.questions.add(question);
+        asked.askers.add(done);
+        return asked;
+    }
+
+    /** Sends what has gathered, and returns whether there was anything. */
+    boolean flush() {
+        boolean any = !gathered.isEmpty();
+        for (int i = 0; i < gathered.size(); i++) {
+            send(gathered.get(i));
+        }
+        gathered.clear();
+        return any;
+    }
+
+    private void send(Asked asked) {
+        Terms terms = asked.terms;
+        Inquiry inquiry =
+                Inquiry.of(asked.questions, terms.frame(), terms.trail(), terms.budget(), Inquiry.Origin.UPDATE);
+        Request update = nameOf(terms.trail());
+        if (!reads.mayUseReader(node.now())
+                || homeReads.staysHome(update)
+                || inquiry.argumentBytes() > Relays.MOST_ARGUMENT_BYTES) {
+            runHere(asked, inquiry);
+            return;
+        }
+        reads.toReader(inquiry, terms.deadlineAt(), outcome -> {
+            // No update is refused for a reader's sake.
+            if (outcome instanceof Outcome.Declined
+                    || (outcome instanceof Outcome.Replied(Failure failure, int _)
+                            && failure.code() == Code.OVERLOADED)) {
+                runHere(asked, inquiry);
+            } else {
+                conclude(asked, outcome);
+            }
+        });
+    }
+
+    private void runHere(Asked asked, Inquiry inquiry) {
+        asked.task = reads.assignments.assign(
+                inquiry, Task.Sender.LOCAL, asked.terms.deadlineAt(), outcome -> conclude(asked, outcome));
+    }
+
+    private void conclude(Asked asked, Outcome outcome) {
+        asked.concluded = true;
+        List<Conclusion> conclusions = Inquiry.conclusionsOf(outcome, asked.questions.size());
+        if (outcome instanceof Outcome.Concluded) {
+            homeReads.learn(
+                    nameOf(asked.terms.trail()),
+                    conclusions.stream().allMatch(each -> each.heights().onlyGroup() == node.group()));
+        }
+        for (int i = 0; i < conclusions.size(); i++) {
+            Budget spent = conclusions.get(i).spent();
+            asked.terms.budget().add(-spent.subReads(), -spent.steps(), -spent.bytes());
+            asked.askers.get(i).accept(conclusions.get(i));
+        }
+    }
+
+    private static Request nameOf(Trail trail) {
+        Question update = trail.hops().getFirst();
+        return Request.update(update.shard(), update.method(), update.argument(), null);
+    }
+}

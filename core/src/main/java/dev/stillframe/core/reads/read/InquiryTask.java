@@ -1,0 +1,147 @@
+package dev.stillframe.core.reads.read;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.reads.chain.Chain;
+import dev.stillframe.core.reads.chain.Conclusion;
+import dev.stillframe.core.reads.chain.Extras;
+import dev.stillframe.core.reads.chain.Question;
+import dev.stillframe.core.reads.chain.Terms;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one chain for each question of an {@link Inquiry}. The refusal of any refuses all. */
+final class InquiryTask extends Task {
+    /** An update may keep four values' worth of answers, so its leader would refuse more. */
+    private static final int MOST_ANSWER_VALUES = 5;
+
+    private final Inquiry inquiry;
+    private final List<@Nullable Chain> chains = new ArrayList<>();
+    private final @Nullable Conclusion[] conclusions;
+    private long answerBytes;
+
+    /** The groups that its calls had entered when they last waited, or null if they may be in any. */
+    private volatile @Nullable BitSet entered = new BitSet();
+
+    /** The replica's thread owns this. */
+    private @Nullable Supplier<@Nullable Task> successor;
+
+    InquiryTask(Lane lane, Inquiry inquiry, Sender sender, long arrivedAt, long deadlineAt, Consumer<Outcome> done) {
+        super(lane, inquiry, sender, arrivedAt, deadlineAt, done);
+        this.inquiry = inquiry;
+        this.conclusions = new Conclusion[inquiry.questions().size()];
+    }
+
+    /** On the replica's thread: whether it may be waiting for any of these groups. */
+    boolean mayAwait(IntPredicate groups) {
+        if (successor != null) {
+            return successor.get() instanceof InquiryTask next && next.mayAwait(groups);
+        }
+        BitSet known = entered;
+        return known == null
+                ? lane.reads.node.topology().groupNumbers().stream().anyMatch(groups::test)
+                : known.stream().anyMatch(groups);
+    }
+
+    @Override
+    void followedBy(Supplier<@Nullable Task> next) {
+        successor = next;
+    }
+
+    @Override
+    void step() {
+        if (chains.isEmpty()) {
+            start();
+        }
+        for (int i = 0; i < chains.size() && !hasEnded(); i++) {
+            Chain chain = chains.get(i);
+            Chain.Progress progress = chain == null ? Chain.Progress.WAITING : chain.advance();
+            if (progress == Chain.Progress.TOO_LONG) {
+                handToSlowLane();
+                return;
+            }
+            if (chain != null && progress == Chain.Progress.ENDED) {
+                conclude(i, chain);
+            }
+        }
+        if (waiting().findAny().isEmpty()) {
+            end(new Outcome.Concluded(
+                    Stream.of(conclusions).flatMap(Stream::ofNullable).toList()));
+        } else {
+            publishGroups();
+        }
+    }
+
+    private void start() {
+        Terms terms = new Terms(
+                inquiry.frame(), deadlineAt, inquiry.trail(), inquiry.budget().copy());
+        Inquiry.Origin origin = inquiry.origin();
+        Extras.Gate gate = origin.isReplicated() ? lane.gate(deadlineAt) : null;
+        Extras extras = new Extras(false, origin.proves(), gate, inquiry.hasMoved(), mostEffort() / conclusions.length);
+        Limits limits = lane.reads.node.limits();
+        for (Question question : inquiry.questions()) {
+            chains.add(lane.chains.start(terms, extras, catalog -> question.bind(catalog, limits), this::wake));
+        }
+    }
+
+    private void conclude(int index, Chain chain) {
+        Conclusion conclusion = chain.conclusion();
+        chain.close();
+        chains.set(index, null);
+        conclusions[index] = conclusion;
+        answerBytes += conclusion.result().size();
+        Limits limits = lane.reads.node.limits();
+        if (conclusion.result() instanceof Failure failure && !failure.wasThrown()) {
+            end(failure.code() == Code.UNAVAILABLE && isGuest() ? new Outcome.Declined() : Outcome.refused(failure));
+        } else if (answerBytes > MOST_ANSWER_VALUES * limits.get(Limit.VALUE_BYTES)) {
+            String why = "the answers that " + inquiry.trail().hops().getFirst() + " read come to more than "
+                    + MOST_ANSWER_VALUES + " times " + limits.describe(Limit.VALUE_BYTES);
+            refuse(new Failure(Code.OVER_BUDGET, why));
+        }
+    }
+
+    /** Whether it is another node's, which could run it too. */
+    private boolean isGuest() {
+        return sender == Sender.PEER && !inquiry.hasMoved();
+    }
+
+    private void publishGroups() {
+        BitSet groups = new BitSet();
+        waiting().flatMapToInt(Chain::enteredGroups).forEach(groups::set);
+        entered = waiting().anyMatch(Chain::hasCallsAway) ? null : groups;
+    }
+
+    @Override
+    void review() {
+        if (isGuest() && waiting().anyMatch(this::isStuck)) {
+            end(new Outcome.Declined());
+        }
+    }
+
+    @Override
+    Failure lateness() {
+        return waiting()
+                .map(Chain::lateness)
+                .findFirst()
+                .orElseGet(() -> new Failure(Code.DEADLINE, inquiry.questions().getFirst() + " missed its deadline"));
+    }
+
+    @Override
+    void release() {
+        waiting().forEach(Chain::close);
+        Collections.fill(chains, null);
+    }
+
+    private Stream<Chain> waiting() {
+        return chains.stream().flatMap(Stream::ofNullable);
+    }
+}

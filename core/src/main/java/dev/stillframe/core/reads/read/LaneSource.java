@@ -1,0 +1,285 @@
+package dev.stillframe.core.reads.read;
+
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.reads.chain.Conclusion;
+import dev.stillframe.core.reads.chain.Extras;
+import dev.stillframe.core.reads.chain.GroupState;
+import dev.stillframe.core.reads.chain.Lookup;
+import dev.stillframe.core.reads.chain.Question;
+import dev.stillframe.core.reads.chain.Source;
+import dev.stillframe.core.reads.chain.Terms;
+import dev.stillframe.core.reads.fetch.Errand;
+import dev.stillframe.core.reads.fetch.Fetch;
+import dev.stillframe.core.reads.fetch.Fetched;
+import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.frame.Seals;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A lane's rows: those in the node's store, those of its own group's state, and those that it has the replica's thread fetch. */
+final class LaneSource implements Source {
+    /** What it remembers keeps old state and old code in memory, and so is dropped this often. */
+    private static final long MEMORY_MICROS = 50_000;
+
+    private static final int MOST_LOANS = 4;
+
+    /** A feed that has been quiet for longer than this is not about to bring a frame. */
+    private static final long LIVE_FEED_MICROS = 2 * Seals.IDLE_MICROS;
+
+    private static final byte[] DEPLOYMENT_KEY = Deployment.key();
+
+    /** This node's own group at a frame. */
+    private record Loan(long frame, long height, Rows state, long epoch) {}
+
+    private record Known(long frame, GroupState state) {}
+
+    private final Lane lane;
+    private final Reads reads;
+    private final Settings settings;
+    private final Cursor cursor;
+
+    /** By group, what was last found of it. Reads that follow one another mostly share a frame. */
+    private final @Nullable Known[] known;
+
+    private final ArrayDeque<Loan> loans = new ArrayDeque<>();
+    private @Nullable Catalog lastCatalog;
+    private long forgetAt = Long.MAX_VALUE;
+    private List<Errand> gathering = new ArrayList<>();
+
+    LaneSource(Lane lane, Cursor cursor) {
+        this.lane = lane;
+        this.reads = lane.reads;
+        this.settings = reads.node.settings();
+        this.cursor = cursor;
+        this.known = new Known[settings.groupRoom()];
+    }
+
+    @Override
+    public @Nullable GroupState stateOf(int group, long frame) {
+        Known last = known[group];
+        if (last != null && last.frame() == frame) {
+            return last.state();
+        }
+        Loan loan = loanOf(group, frame);
+        long height = loan != null ? loan.height() : cursor.heightAt(group, frame);
+        Decoder row = find(group, DEPLOYMENT_KEY, DEPLOYMENT_KEY.length, frame);
+        Catalog catalog = height < 0 || row == null ? null : catalog(row == NO_ROW ? null : row.raw(row.remaining()));
+        if (catalog == null) {
+            return null;
+        }
+        GroupState state = new GroupState(height, catalog);
+        known[group] = new Known(frame, state);
+        return state;
+    }
+
+    @Override
+    public @Nullable Decoder find(int group, byte[] key, int length, long frame) {
+        return switch (cursor.find(group, key, length, frame)) {
+            case FOUND -> new Decoder(cursor.buffer(), cursor.offset(), cursor.length());
+            case ABSENT -> NO_ROW;
+            case UNKNOWN -> findOnLoan(group, key, length, frame);
+        };
+    }
+
+    @Override
+    public @Nullable List<Entry> scan(int group, Range range, long frame, long maxBytes) {
+        List<Entry> rows = cursor.scan(group, range, frame, maxBytes);
+        Loan loan = rows == null ? loanOf(group, frame) : null;
+        return loan == null ? rows : range.scan(loan.state(), maxBytes);
+    }
+
+    @Override
+    public void expect(int group, byte[] key, int length) {
+        cursor.expect(group, key, length);
+    }
+
+    @Override
+    public void prefetch() {
+        cursor.prefetch();
+    }
+
+    @Override
+    public void fetch(Lookup lookup) {
+        long sealed = cursor.sealed(lookup.group());
+        gather(lookup, settings.isReader() && sealed < lookup.frame() && lookup.frame() - sealed < LIVE_FEED_MICROS);
+    }
+
+    @Override
+    public Catalog likelyCatalog() {
+        return lastCatalog != null ? lastCatalog : reads.catalogs.latest();
+    }
+
+    @Override
+    public @Nullable Catalog catalog(byte @Nullable [] deployment) {
+        Catalog catalog = reads.catalogs.ifLoaded(deployment);
+        if (catalog != null) {
+            lastCatalog = catalog;
+            remember();
+        }
+        return catalog;
+    }
+
+    @Override
+    public void load(byte @Nullable [] deployment, long deadlineAt, Runnable loaded) {
+        lane.toReplica(() -> reads.load(deployment, deadlineAt, () -> lane.post(loaded)));
+    }
+
+    @Override
+    public void move(int group, Question question, Terms terms, Extras extras, Consumer<Conclusion> done) {
+        Inquiry inquiry =
+                Inquiry.of(List.of(question), terms.frame(), terms.trail(), terms.budget(), Inquiry.Origin.of(extras));
+        lane.toReplica(() -> reads.toGroup(
+                group,
+                inquiry,
+                terms.deadlineAt(),
+                outcome -> lane.post(
+                        () -> done.accept(Inquiry.conclusionsOf(outcome, 1).getFirst()))));
+    }
+
+    @Override
+    public @Nullable String trouble(int group) {
+        return reads.fetches.trouble(group);
+    }
+
+    /** Ends a turn: sends the misses of all its chains, one batch for each group. Returns when it needs another. */
+    long flush(long now) {
+        if (!gathering.isEmpty()) {
+            List<Errand> errands = gathering;
+            gathering = new ArrayList<>();
+            lane.toReplica(() -> errands.forEach(reads.fetches::start));
+        }
+        if (now >= forgetAt) {
+            if (lastCatalog != null && lastCatalog != reads.catalogs.latest()) {
+                lane.chains.forgetCode();
+            }
+            Arrays.fill(known, null);
+            loans.clear();
+            lastCatalog = null;
+            forgetAt = Long.MAX_VALUE;
+        }
+        return forgetAt;
+    }
+
+    private void gather(Lookup lookup, boolean awaitsFeed) {
+        for (int i = gathering.size() - 1; i >= 0; i--) {
+            if (gathering.get(i).takes(lookup)) {
+                gathering.get(i).add(lookup);
+                return;
+            }
+        }
+        Errand errand = new Errand(
+                lookup.group(), lookup.frame(), awaitsFeed, (ended, how) -> lane.post(() -> fetched(ended, how)));
+        errand.add(lookup);
+        gathering.add(errand);
+    }
+
+    private void fetched(Errand errand, Fetched how) {
+        switch (how) {
+            case Fetched.Served served -> fill(errand, served);
+            case Fetched.Lent lent -> borrow(errand, lent);
+            case Fetched.CaughtUp _ -> forEachWanted(errand, this::lookAgain);
+            case Fetched.Failed failed -> forEachWanted(errand, lookup -> lookup.fail(failed.failure()));
+        }
+    }
+
+    /** What the answer had no room for is asked for again. */
+    private void fill(Errand errand, Fetched.Served served) {
+        for (int i = 0; i < served.values().size(); i++) {
+            errand.rows().get(i).fill(served.values().get(i), served.height(), served.node());
+        }
+        for (int i = 0; i < served.scans().size(); i++) {
+            Lookup lookup = errand.ranges().get(i);
+            List<Entry> rows = served.scans().get(i);
+            if (lookup.maxBytes() > Fetch.MOST_SCAN_BYTES && Range.bytesOf(rows) > Fetch.MOST_SCAN_BYTES) {
+                String why = "a scan in another group returns more than " + Fetch.MOST_SCAN_BYTES + " bytes";
+                lookup.fail(new Failure(Code.OVER_BUDGET, why));
+            } else {
+                lookup.fill(rows, served.height(), served.node());
+            }
+        }
+        forEachWanted(errand, lookup -> gather(lookup, false));
+    }
+
+    /** The state is kept for a moment, so that the rows which follow from these need no second trip. */
+    private void borrow(Errand errand, Fetched.Lent lent) {
+        if (loanOf(errand.group(), errand.frame()) == null) {
+            if (loans.size() == MOST_LOANS) {
+                loans.removeLast();
+            }
+            loans.addFirst(new Loan(errand.frame(), lent.height(), lent.state(), lent.epoch()));
+            remember();
+        }
+        forEachWanted(errand, lookup -> {
+            if (lookup.scans()) {
+                lookup.fill(lookup.range().scan(lent.state(), lookup.maxBytes()), lent.height(), settings.self());
+            } else {
+                lookup.fill(lent.state().get(lookup.key()), lent.height(), settings.self());
+            }
+        });
+    }
+
+    private void lookAgain(Lookup lookup) {
+        long height = cursor.heightAt(lookup.group(), lookup.frame());
+        if (height >= 0 && lookup.scans()) {
+            List<Entry> rows = scan(lookup.group(), lookup.range(), lookup.frame(), lookup.maxBytes());
+            if (rows != null) {
+                lookup.fill(rows, height, Topology.NO_NODE);
+            }
+        } else if (height >= 0) {
+            Decoder row = find(lookup.group(), lookup.key(), lookup.key().length, lookup.frame());
+            if (row != null) {
+                lookup.fill(row == NO_ROW ? null : row.raw(row.remaining()), height, Topology.NO_NODE);
+            }
+        }
+        if (lookup.isWanted()) {
+            gather(lookup, false);
+        }
+    }
+
+    private static void forEachWanted(Errand errand, Consumer<Lookup> action) {
+        for (List<Lookup> lookups : List.of(errand.rows(), errand.ranges())) {
+            for (Lookup lookup : lookups) {
+                if (lookup.isWanted()) {
+                    action.accept(lookup);
+                }
+            }
+        }
+    }
+
+    private @Nullable Decoder findOnLoan(int group, byte[] key, int length, long frame) {
+        Loan loan = loanOf(group, frame);
+        if (loan == null) {
+            return null;
+        }
+        byte[] value = loan.state().get(Arrays.copyOf(key, length));
+        return value == null ? NO_ROW : new Decoder(value);
+    }
+
+    private @Nullable Loan loanOf(int group, long frame) {
+        if (!loans.isEmpty() && group == settings.group()) {
+            for (Loan loan : loans) {
+                if (loan.frame() == frame && loan.epoch() == reads.fetches.loanEpoch()) {
+                    return loan;
+                }
+            }
+        }
+        return null;
+    }
+
+    private void remember() {
+        forgetAt = Math.min(forgetAt, lane.now() + MEMORY_MICROS);
+    }
+}

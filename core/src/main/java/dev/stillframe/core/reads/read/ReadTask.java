@@ -1,0 +1,350 @@
+package dev.stillframe.core.reads.read;
+
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.group.run.Arguments;
+import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.reads.chain.Chain;
+import dev.stillframe.core.reads.chain.Chains;
+import dev.stillframe.core.reads.chain.Extras;
+import dev.stillframe.core.reads.chain.Footprint;
+import dev.stillframe.core.reads.chain.Terms;
+import dev.stillframe.core.reads.chain.Trail;
+import dev.stillframe.core.reads.proof.Proven;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Json;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.frame.Choice;
+import dev.stillframe.core.runtime.frame.Verdict;
+import dev.stillframe.core.runtime.metrics.Counter;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's read. On a reader it takes one step: it picks a frame, runs its chain, has the frame judged and writes the
+ * answer. Any other node sends it to a reader, and runs it only if none will.
+ */
+final class ReadTask extends Task {
+    /** How long a read waits for this node to vouch for a frame, which is about what an election takes. */
+    private static final long FRAME_PATIENCE_MICROS = 500_000;
+
+    /** Parsed, an argument can take this many times the room of its JSON. */
+    private static final int PARSED_PER_ARGUMENT_BYTE = 7;
+
+    private static final int SMALL_ARGUMENT_BYTES = 1024;
+
+    /** What this node is doing about it. */
+    private enum State {
+        NEW,
+        /** Nothing yet, since a reader has it. */
+        AT_READER,
+        /** The replica's thread has its {@link #choice}. */
+        AWAITING_FRAME,
+        /** Its {@link #verdict} has come back. */
+        JUDGED,
+        RUNNING,
+        /** Its answer waits for a proof, or the work is on a slow lane. */
+        HANDED_ON,
+        /** It cannot be served here, and {@link #response} says why. Another node still has it. */
+        UNAVAILABLE
+    }
+
+    private final Reads reads;
+    private final Request request;
+    private State state = State.NEW;
+    private long token;
+    private @Nullable Choice choice;
+    private Verdict verdict = Verdict.WAIT;
+    private @Nullable Chain chain;
+
+    /** What the last run came to, until its frame has been judged. */
+    private @Nullable Response response;
+
+    private Footprint.@Nullable Share argumentMemory;
+    private @Nullable PaidRounds rounds;
+    private boolean fresh;
+    private boolean movedOn;
+
+    /** Whether it has been offered to another node because it was stuck here, and whether that offer is still open. */
+    private boolean offered;
+
+    private boolean offerOpen;
+
+    ReadTask(Lane lane, Work.Read work, Sender sender, long arrivedAt, long deadlineAt, Consumer<Outcome> done) {
+        super(lane, work, sender, arrivedAt, deadlineAt, done);
+        this.reads = lane.reads;
+        this.request = work.request();
+    }
+
+    @Override
+    void step() {
+        try {
+            switch (state) {
+                case NEW -> route();
+                case AT_READER -> begin(isFresh());
+                case JUDGED -> follow(verdict);
+                case RUNNING -> advance();
+                case AWAITING_FRAME, HANDED_ON, UNAVAILABLE -> {}
+            }
+        } catch (Refusal e) {
+            refuse(e.failure());
+        }
+    }
+
+    private void route() throws Refusal {
+        token = lane.tokens.frameOf(request.token());
+        holdArgument();
+        if (request.consistency() == Consistency.REPLICATED) {
+            rounds = new PaidRounds(lane.gate(deadlineAt));
+        }
+        if (sender == Sender.LOCAL && rounds == null && lane.prefersReader(request)) {
+            state = State.AT_READER;
+            reviewAt = Long.MAX_VALUE;
+            lane.toReplica(() -> reads.toReader(work, deadlineAt, outcome -> lane.post(() -> backFromReader(outcome))));
+        } else {
+            begin(isFresh());
+        }
+    }
+
+    private void backFromReader(Outcome outcome) {
+        if (outcome instanceof Outcome.Replied replied && !mayBeOfItsRelease(replied)) {
+            lane.learn(request, replied);
+            end(replied);
+        } else {
+            lane.reviewIn(this, PATIENCE_MICROS);
+            wake();
+        }
+    }
+
+    /** During an upgrade, another node may not know a method or an argument that this node's group does. */
+    private static boolean mayBeOfItsRelease(Outcome.Replied replied) {
+        return replied.response() instanceof Failure failure
+                && (failure.code() == Code.NOT_FOUND || failure.code() == Code.BAD_REQUEST);
+    }
+
+    private boolean isFresh() {
+        return request.consistency() != Consistency.FRAME;
+    }
+
+    private void begin(boolean atFreshFrame) throws Refusal {
+        fresh = atFreshFrame;
+        choice = reads.frames.choose(token, fresh);
+        follow(choice.begin());
+    }
+
+    private void follow(Verdict next) throws Refusal {
+        switch (next) {
+            case RUN -> run();
+            case STAND -> stand();
+            case WAIT -> awaitFrame();
+            case REFUSE -> unavailable(choice().refusal());
+        }
+    }
+
+    private void run() throws Refusal {
+        closeChain();
+        Limits limits = reads.node.limits();
+        Terms terms = new Terms(choice().frame(), deadlineAt, Trail.outside(request.caller()), Budget.of(limits));
+        Extras extras = new Extras(
+                request.trace(), request.proof(), rounds == null ? null : rounds.nextRun(), false, mostEffort());
+        int home = Chains.homeGroup(reads.node.settings());
+        chain = lane.chains.start(terms, extras, catalog -> Arguments.bind(request, catalog, limits, home), this::wake);
+        state = State.RUNNING;
+        advance();
+    }
+
+    private void advance() throws Refusal {
+        Chain running = chain();
+        switch (running.advance()) {
+            case WAITING -> {}
+            case ENDED -> ended(running);
+            case TOO_LONG -> {
+                state = State.HANDED_ON;
+                handToSlowLane();
+            }
+        }
+    }
+
+    private void ended(Chain ran) throws Refusal {
+        Failure failure = ran.failure();
+        Code code = failure == null ? null : failure.code();
+        if (code == Code.NOT_FOUND && !fresh) {
+            // The frame may be from just before an acknowledged deployment. A fresh one is not.
+            begin(true);
+        } else if (code == Code.UNAVAILABLE && mayMoveOn() && choice().moveOn()) {
+            movedOn = true;
+            run();
+        } else if (failure != null && code == Code.UNAVAILABLE) {
+            unavailable(failure);
+        } else if (failure != null && failure.code().isPassing()) {
+            refuse(failure);
+        } else {
+            response = responseOf(ran);
+            follow(choice().judge(ran.heights()));
+        }
+    }
+
+    /** A read runs once more if its frame has left a group's window, and a replicated one for as long as it gets further. */
+    private boolean mayMoveOn() {
+        return !movedOn || (rounds != null && rounds.hasAdvanced());
+    }
+
+    private Response responseOf(Chain ran) throws Refusal {
+        Failure failure = ran.failure();
+        Json.Writer position =
+                out -> lane.tokens.writeJson(ran.heights(), ran.terms().frame(), out);
+        if (failure != null) {
+            return failure.wasThrown() ? failure.at(position) : failure;
+        }
+        return new Answer(ran.toJson(out -> {
+            position.write(out);
+            out.writeNumberField("sub_reads", ran.subReads());
+            if (request.trace()) {
+                out.writeFieldName("trace");
+                ran.writeTrace(request.traceparent(), out);
+            }
+        }));
+    }
+
+    /** Sends the last run's response on its way. */
+    private void stand() throws Refusal {
+        Chain ran = chain();
+        Outcome.Replied replied = new Outcome.Replied(
+                Objects.requireNonNull(response), ran.heights().onlyGroup());
+        if (replied.response() instanceof Answer) {
+            reads.node.counters().add(Counter.SUB_READS, ran.subReads());
+            lane.learn(request, replied);
+        }
+        if (request.proof() && replied.response() instanceof Answer answer) {
+            Proven proven = new Proven(request, ran.terms(), ran.heights(), ran.readings(), answer);
+            state = State.HANDED_ON;
+            reviewAt = Long.MAX_VALUE;
+            lane.toReplica(() ->
+                    reads.proofs.prove(proven, proved -> lane.post(() -> proved(proved, replied.onlyGroup()))));
+        } else {
+            end(replied);
+        }
+    }
+
+    private void proved(Response proved, int onlyGroup) {
+        if (sender == Sender.PEER && proved instanceof Failure failure && failure.code() == Code.UNAVAILABLE) {
+            end(new Outcome.Declined());
+        } else {
+            end(new Outcome.Replied(proved, onlyGroup));
+        }
+    }
+
+    private void awaitFrame() {
+        Choice waiting = choice();
+        long untilMicros = fresh ? deadlineAt : Math.min(deadlineAt, lane.now() + FRAME_PATIENCE_MICROS);
+        state = State.AWAITING_FRAME;
+        lane.toReplica(() -> reads.frames.await(
+                waiting,
+                untilMicros,
+                judged -> lane.post(() -> {
+                    verdict = judged;
+                    state = State.JUDGED;
+                    wake();
+                })));
+        if (!reads.frames.isPrompt()) {
+            lookElsewhere();
+        }
+    }
+
+    @Override
+    void review() {
+        if (state == State.AWAITING_FRAME || (state == State.RUNNING && isStuck(chain()))) {
+            lookElsewhere();
+        }
+    }
+
+    /** This node may be the only one that cannot reach a group. The read goes on here too, and the first answer wins. */
+    private void lookElsewhere() {
+        if (sender == Sender.PEER) {
+            end(new Outcome.Declined());
+        } else if (!offered) {
+            offered = true;
+            offerOpen = true;
+            lane.toReplica(() -> reads.toAnother(work, deadlineAt, outcome -> lane.post(() -> offerEnded(outcome))));
+        }
+    }
+
+    /** Another node's load or lateness is no reason to refuse a read that may yet succeed here. */
+    private void offerEnded(Outcome outcome) {
+        offerOpen = false;
+        if (outcome instanceof Outcome.Replied replied
+                && !mayBeOfItsRelease(replied)
+                && !(replied.response() instanceof Failure failure
+                        && failure.code().isPassing())) {
+            end(replied);
+        } else if (state == State.UNAVAILABLE && response instanceof Failure failure) {
+            refuse(failure);
+        }
+    }
+
+    private void unavailable(Failure failure) {
+        closeChain();
+        state = State.UNAVAILABLE;
+        response = failure;
+        lookElsewhere();
+        if (!offerOpen) {
+            refuse(failure);
+        }
+    }
+
+    @Override
+    Failure lateness() {
+        Failure late;
+        if (state == State.UNAVAILABLE && response instanceof Failure failure) {
+            late = failure;
+        } else if (state == State.RUNNING) {
+            late = chain().lateness();
+        } else if (state == State.AWAITING_FRAME) {
+            late = new Failure(Code.UNAVAILABLE, "this node could not vouch for a frame by the read's deadline");
+        } else {
+            late = new Failure(Code.DEADLINE, request.service() + "." + request.method() + " missed its deadline");
+        }
+        return late.code() != Code.DEADLINE
+                ? late
+                : new Failure(
+                        Code.DEADLINE, late.message() + " (" + request.describeDeadline(reads.node.limits()) + ")");
+    }
+
+    private void holdArgument() throws Refusal {
+        if (request.argument().length > SMALL_ARGUMENT_BYTES) {
+            argumentMemory = reads.footprint.share();
+            if (!argumentMemory.add((long) PARSED_PER_ARGUMENT_BYTE * request.argument().length)
+                    || !argumentMemory.settle()) {
+                throw new Refusal(Code.OVERLOADED, "this node has too many large reads under way");
+            }
+        }
+    }
+
+    @Override
+    void release() {
+        closeChain();
+        if (argumentMemory != null) {
+            argumentMemory.release();
+        }
+    }
+
+    private void closeChain() {
+        if (chain != null) {
+            chain.close();
+            chain = null;
+        }
+    }
+
+    private Choice choice() {
+        return Objects.requireNonNull(choice);
+    }
+
+    private Chain chain() {
+        return Objects.requireNonNull(chain);
+    }
+}

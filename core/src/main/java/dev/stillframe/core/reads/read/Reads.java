@@ -1,0 +1,255 @@
+package dev.stillframe.core.reads.read;
+
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.reads.chain.Footprint;
+import dev.stillframe.core.reads.fetch.Fetches;
+import dev.stillframe.core.reads.fetch.OwnRows;
+import dev.stillframe.core.reads.proof.Proofs;
+import dev.stillframe.core.reads.store.Store;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.frame.Frames;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The replica's side of a node's reads: what its lanes share, and what they ask of it. Only its thread calls this. */
+public final class Reads {
+    /**
+     * What reads need of the rest of a node.
+     *
+     * @param own null on a node that has no group
+     */
+    public record Parts(
+            Store store,
+            Frames frames,
+            Fetches fetches,
+            Catalogs catalogs,
+            Barriers barriers,
+            Proofs proofs,
+            @Nullable OwnRows own) {}
+
+    /** All that reads need of updates, which are built on them. */
+    @FunctionalInterface
+    public interface Barriers {
+        /** Has a group commit a block, and gives null or why it did not. */
+        void pass(int group, long deadlineAt, Consumer<@Nullable Failure> done);
+    }
+
+    /** An offer to another node costs this much credit. Each read that is stuck earns 1, and an offer that helped twice its cost. */
+    private static final int OFFER_COST = 16;
+
+    /** With this many reads waiting for a frame, a reader offers them to other readers only. */
+    private static final int FLOOD = 128;
+
+    private static final int MOST_CREDIT = 256 * OFFER_COST;
+
+    /** With this many reads open while some wait for rows, batching their fetches is worth a moment's delay. */
+    private static final int CROWD = 16;
+
+    private record Loading(byte @Nullable [] deployment, long deadlineAt, Runnable loaded) {}
+
+    // Any thread may use these, as far as each says so.
+    final Node node;
+    final Store store;
+    final Frames frames;
+    final Fetches fetches;
+    final Catalogs catalogs;
+    final Footprint footprint;
+
+    final Proofs proofs;
+    final Assignments assignments;
+    final Rehearsal rehearsal;
+    final Barriers barriers;
+    private final RelayTargets targets;
+    private final Relays relays;
+    private final RelayServer server;
+    private final Inquiries inquiries;
+    private final Mailbox mailbox;
+    private final List<Loading> loading = new ArrayList<>();
+    private volatile Runnable wake = () -> {};
+
+    /** Set where the host has opened no lanes. */
+    private @Nullable OwnLanes ownLanes;
+
+    private Catalog code = Catalog.EMPTY;
+    private int credit = MOST_CREDIT;
+
+    public Reads(Node node, Parts parts) {
+        this.node = node;
+        this.store = parts.store();
+        this.frames = parts.frames();
+        this.fetches = parts.fetches();
+        this.catalogs = parts.catalogs();
+        this.proofs = parts.proofs();
+        this.barriers = parts.barriers();
+        this.footprint = new Footprint(node.settings().heapBytes());
+        this.mailbox = new Mailbox(() -> wake.run());
+        this.assignments = new Assignments(node);
+        this.rehearsal = new Rehearsal(node, assignments);
+        this.targets = new RelayTargets(node);
+        this.relays = new Relays(node, targets);
+        this.server = new RelayServer(node, frames, parts.own(), assignments, rehearsal);
+        this.inquiries = new Inquiries(this);
+    }
+
+    /** Any thread may call the two wakers, which must only ask for a turn. */
+    public Lane openLane(boolean slow, Runnable wakeLane, Runnable wakeReplica) {
+        wake = wakeReplica;
+        Lane lane = new Lane(this, slow, wakeLane);
+        assignments.add(lane);
+        return lane;
+    }
+
+    /** Takes a client's read on the replica's thread. {@code done} is called there once, by the deadline. */
+    public void submit(Request request, Consumer<Response> done) {
+        ensureLanes();
+        long deadlineAt = node.now() + request.allowedMicros(node.limits());
+        assignments.assign(
+                new Work.Read(request), Task.Sender.LOCAL, deadlineAt, outcome -> done.accept(countResponse(outcome)));
+    }
+
+    public Rehearsal rehearsal() {
+        return rehearsal;
+    }
+
+    public Inquiries inquiries() {
+        return inquiries;
+    }
+
+    public void receive(int from, Relay relay) {
+        ensureLanes();
+        server.receive(from, relay);
+    }
+
+    public void receive(int from, Relayed relayed) {
+        relays.receive(from, relayed);
+    }
+
+    public void linkDown(int peer) {
+        fetches.linkDown(peer);
+        relays.linkDown(peer);
+    }
+
+    /** Does what the lanes have asked for. It comes before the turns of those whom they ask. */
+    public void turn() {
+        ensureLanes();
+        footprint.reconcile(node.memory());
+        fetches.checkLoans();
+        if (code != catalogs.latest()) {
+            code = catalogs.latest();
+            assignments.codeChanged();
+            assignments.lanes().forEach(lane -> lane.post(lane.chains::forgetCode));
+        }
+        if (ownLanes != null) {
+            ownLanes.turn(mailbox);
+        }
+        mailbox.drain();
+        if (!loading.isEmpty()) {
+            loading.removeIf(this::isOver);
+        }
+        fetches.turn();
+        relays.turn();
+        assignments.turn();
+        if (fetches.isBusy() && count() >= CROWD) {
+            node.load().crowded(node.now());
+        }
+    }
+
+    /** Sends the reads that updates have asked for in this turn. */
+    public void flush() {
+        if (inquiries.flush()) {
+            relays.turn();
+            assignments.turn();
+        }
+    }
+
+    /** The reads, and the pieces of work for others, that have no outcome yet. */
+    public int count() {
+        return Math.max(
+                assignments.count(),
+                assignments.lanes().stream().mapToInt(Lane::count).sum());
+    }
+
+    public void gauges(BiConsumer<String, Long> gauge) {
+        gauge.accept("open_reads", (long) count());
+        gauge.accept("open_long_reads", (long) assignments.longReads());
+        gauge.accept("open_relays", (long) relays.count());
+        gauge.accept("open_fetches", (long) fetches.count());
+    }
+
+    /** Any thread: has the replica's thread do something in its next turn. */
+    void post(Runnable letter) {
+        mailbox.post(letter);
+    }
+
+    /** Any thread: whether this node leaves reads to the readers, and one of those may be well. */
+    boolean mayUseReader(long now) {
+        return !node.settings().isReader() && targets.mayHaveReader(now);
+    }
+
+    /** Any thread: what a client is told. */
+    Response countResponse(Outcome outcome) {
+        Response response = ((Outcome.Replied) outcome).response();
+        switch (response) {
+            case Failure failure -> node.counters().failed(failure.code());
+            case Answer _ -> node.counters().increment(Counter.READS);
+        }
+        return response;
+    }
+
+    void toReader(Work work, long deadlineAt, Consumer<Outcome> done) {
+        if (work instanceof Work.Read) {
+            relays.sendSoon(work, deadlineAt, targets.readers(), done);
+        } else {
+            relays.send(work, deadlineAt, targets.readers(), done);
+        }
+    }
+
+    /** Offers a read that is stuck here. When every node is stuck that would only add to their load, so it is rationed. */
+    void toAnother(Work work, long deadlineAt, Consumer<Outcome> done) {
+        credit = Math.min(MOST_CREDIT, credit + 1);
+        if (credit < OFFER_COST) {
+            done.accept(new Outcome.Declined());
+            return;
+        }
+        credit -= OFFER_COST;
+        // A busy reader's excess would set every voter filling a store and compiling, and so slow the seals it awaits.
+        boolean flooded = node.settings().isReader() && frames.count() >= FLOOD;
+        relays.send(work, deadlineAt, flooded ? targets.readers() : targets.others(), outcome -> {
+            if (outcome instanceof Outcome.Replied(Answer _, int _)) {
+                credit = Math.min(MOST_CREDIT, credit + 2 * OFFER_COST);
+            }
+            done.accept(outcome);
+        });
+    }
+
+    void toGroup(int group, Work work, long deadlineAt, Consumer<Outcome> done) {
+        relays.send(work, deadlineAt, targets.replicasOf(group, fetches.steadyReplica(group)), done);
+    }
+
+    void load(byte @Nullable [] deployment, long deadlineAt, Runnable loaded) {
+        loading.add(new Loading(deployment, deadlineAt, loaded));
+    }
+
+    private boolean isOver(Loading wanted) {
+        if (catalogs.of(wanted.deployment()) == null) {
+            return node.timers().isDue(wanted.deadlineAt());
+        }
+        wanted.loaded().run();
+        return true;
+    }
+
+    private void ensureLanes() {
+        if (ownLanes == null && !assignments.hasHadLanes()) {
+            ownLanes = new OwnLanes(this);
+        }
+    }
+}

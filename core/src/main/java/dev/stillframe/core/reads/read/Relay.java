@@ -1,0 +1,27 @@
+package dev.stillframe.core.reads.read;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.link.LinkMessage;
+import dev.stillframe.core.runtime.link.Tag;
+import org.jspecify.annotations.Nullable;
+
+/** Work on its way to a node that is better placed to do it. With no work, it asks whether that node is still at it. */
+public record Relay(long id, long allowedMicros, @Nullable Work work) implements LinkMessage {
+    public static Relay read(Decoder in) {
+        return new Relay(in.i64(), in.varint(), in.bool() ? Work.read(in) : null);
+    }
+
+    @Override
+    public Tag tag() {
+        return Tag.RELAY;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.i64(id).varint(allowedMicros).bool(work != null);
+        if (work != null) {
+            Work.write(work, out);
+        }
+    }
+}

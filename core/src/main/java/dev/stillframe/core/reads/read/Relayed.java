@@ -1,0 +1,27 @@
+package dev.stillframe.core.reads.read;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.link.LinkMessage;
+import dev.stillframe.core.runtime.link.Tag;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a {@link Relay}. With no outcome, it says that the work goes on. */
+public record Relayed(long id, @Nullable Outcome outcome) implements LinkMessage {
+    public static Relayed read(Decoder in) {
+        return new Relayed(in.i64(), in.bool() ? Outcome.read(in) : null);
+    }
+
+    @Override
+    public Tag tag() {
+        return Tag.RELAYED;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.i64(id).bool(outcome != null);
+        if (outcome != null) {
+            Outcome.write(outcome, out);
+        }
+    }
+}

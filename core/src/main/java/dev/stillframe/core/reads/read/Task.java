@@ -1,0 +1,127 @@
+package dev.stillframe.core.reads.read;
+
+import dev.stillframe.core.reads.chain.Chain;
+import dev.stillframe.core.reads.chain.Extras;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.metrics.Counter;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One piece of work on a lane, from its arrival until its outcome. It takes steps when the lane gives it a turn. */
+abstract sealed class Task permits ReadTask, InquiryTask {
+    /** Who has brought the work. */
+    enum Sender {
+        /** A client of this node, or this node's own update. The work may still go to another node. */
+        LOCAL,
+        /** Another node, which would rather have the work back than wait long. */
+        PEER
+    }
+
+    /** About the steps of a millisecond. Work that takes more starts again on a slow lane. */
+    private static final long SHORT_EFFORT = 1_000_000;
+
+    /** How long work waits for a frame or a group before another node is given the chance. */
+    static final long PATIENCE_MICROS = 100_000;
+
+    private static final long LEAST_STALL_MICROS = 100_000;
+
+    final Lane lane;
+    final Work work;
+    final Sender sender;
+    final long arrivedAt;
+    final long deadlineAt;
+    private final Consumer<Outcome> done;
+
+    /** When the lane looks at it next, if it is still open. */
+    long reviewAt;
+
+    /** Whether it is in the lane's queue. */
+    boolean ready;
+
+    private boolean ended;
+    private boolean handedOn;
+
+    /** When its last step began. Other threads read it, after the lane has published that it runs this task. */
+    long steppedAt;
+
+    Task(Lane lane, Work work, Sender sender, long arrivedAt, long deadlineAt, Consumer<Outcome> done) {
+        this.lane = lane;
+        this.work = work;
+        this.sender = sender;
+        this.arrivedAt = arrivedAt;
+        this.deadlineAt = deadlineAt;
+        this.done = done;
+        this.reviewAt = Math.min(deadlineAt, arrivedAt + PATIENCE_MICROS);
+    }
+
+    /** Does what it can. Only this may run service code. */
+    abstract void step();
+
+    /** Hears that it has waited for another {@link #PATIENCE_MICROS}. */
+    abstract void review();
+
+    /** Why it has no outcome at its deadline. */
+    abstract Failure lateness();
+
+    /** Lets go of what it holds. */
+    abstract void release();
+
+    final void wake() {
+        lane.schedule(this);
+    }
+
+    final boolean hasEnded() {
+        return ended;
+    }
+
+    /** Whether a step could do anything for it. */
+    final boolean isHere() {
+        return !ended && !handedOn;
+    }
+
+    final void end(Outcome outcome) {
+        if (!ended) {
+            ended = true;
+            release();
+            lane.forget(this);
+            done.accept(outcome);
+        }
+    }
+
+    final void refuse(Failure failure) {
+        end(Outcome.refused(failure));
+    }
+
+    final long mostEffort() {
+        return lane.isSlow() ? Extras.ANY_EFFORT : SHORT_EFFORT;
+    }
+
+    /**
+     * Whether another node might get a chain that waits here any further. A peer must have its work back in time to do it,
+     * whatever is wrong here. The exception is a call that has moved, which may be long wherever it is sent from.
+     */
+    final boolean isStuck(Chain chain) {
+        boolean late = lane.now() - arrivedAt > (deadlineAt - arrivedAt) / 4;
+        return chain.trouble() != null || (sender == Sender.PEER && late && !chain.hasCallsAway());
+    }
+
+    /** Has a slow lane do the work from its start, so that short reads need not wait behind it. That lane keeps the deadline. */
+    final void handToSlowLane() {
+        handedOn = true;
+        release();
+        reviewAt = Long.MAX_VALUE;
+        Reads reads = lane.reads;
+        reads.node.counters().increment(Counter.LONG_READS);
+        lane.toReplica(() -> followedBy(
+                reads.assignments.assignSlow(work, sender, deadlineAt, outcome -> lane.post(() -> end(outcome)))));
+    }
+
+    /** On the replica's thread: hears where to find the task that has taken this one's place. */
+    void followedBy(Supplier<@Nullable Task> successor) {}
+
+    /** Whether the step that it is in has taken most of the time that it was allowed. */
+    final boolean hasKeptItsThread(long now) {
+        return now - steppedAt >= Math.max(LEAST_STALL_MICROS, (deadlineAt - arrivedAt) / 2);
+    }
+}

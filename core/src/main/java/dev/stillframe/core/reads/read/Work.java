@@ -1,0 +1,25 @@
+package dev.stillframe.core.reads.read;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.call.Request;
+
+/** What one node can have another's lanes do, or its replica's thread its own. */
+sealed interface Work permits Work.Read, Inquiry {
+    /** A client's read. */
+    record Read(Request request) implements Work {}
+
+    /** Stands for it wherever a call must be named, as when it stalls a thread. */
+    Request request();
+
+    static Work read(Decoder in) {
+        return in.bool() ? new Read(Request.parse(in)) : Inquiry.read(in);
+    }
+
+    static void write(Work work, Encoder out) {
+        switch (work) {
+            case Read read -> read.request().write(out.bool(true));
+            case Inquiry inquiry -> inquiry.write(out.bool(false));
+        }
+    }
+}

@@ -1,0 +1,186 @@
+package dev.stillframe.core.reads.store;
+
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.state.Entry;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's way to read a {@link Store}. It takes no lock, and pins nothing between calls. */
+public final class Cursor {
+    /** What a store can say of a row at a frame. */
+    public enum Found {
+        FOUND,
+        ABSENT,
+        UNKNOWN
+    }
+
+    /** How often a read starts again because memory was reused under it. The chance of each is about 1 in 1,000. */
+    static final int MOST_TRIES = 16;
+
+    /** One lookup in this many is counted, since lanes share the count. It is prime, to fall in step with no page. */
+    private static final int SAMPLE = 61;
+
+    /** The lookups that a scan counts as. It costs a group more, and no part of a table can answer it. */
+    private static final int READS_PER_SCAN = 4;
+
+    private static final int HINT_BITS = 9;
+
+    private final Store store;
+    private final Cells cells;
+    private final Position at;
+    private final RangeScan scan;
+    private final Prefetch prefetch;
+    private final Hint[] hints = new Hint[1 << HINT_BITS];
+    private int untilSample;
+    private int length;
+
+    Cursor(Store store) {
+        this.store = store;
+        this.cells = store.cells;
+        this.at = new Position(cells);
+        this.scan = new RangeScan(cells, at);
+        this.prefetch = new Prefetch(cells);
+        Arrays.setAll(hints, _ -> new Hint());
+    }
+
+    /** A group's height in a frame, or -1 if the store has not reached that frame, or has left it behind. */
+    public long heightAt(int group, long frame) {
+        GroupRows rows = ask(group);
+        return rows == null ? -1 : rows.window.heightAt(frame);
+    }
+
+    /** The newest frame at which a group can be read, or -1 if it is not being followed. */
+    public long sealed(int group) {
+        GroupRows rows = store.find(group);
+        return rows == null ? -1 : rows.window.newest();
+    }
+
+    /** Looks for the row whose key is the start of an array. If it is found, its value lies in {@link #buffer}. */
+    public Found find(int group, byte[] key, int keyLength, long frame) {
+        long id = Table.idOf(key, keyLength);
+        int skip = Table.prefixLength(id);
+        long word = Keys.word(key, keyLength, skip);
+        Hint hint = hintFor(id, word);
+        int generation = cells.generation();
+        if (untilSample > 0
+                && hint.holds(group, id, word, keyLength, generation, frame)
+                && at.leaf.load(hint.cell, generation)
+                && at.leaf.stamp() <= frame) {
+            int mark = at.leaf.search(key, keyLength, skip);
+            // A prefetch may have stopped a leaf too high, if their heads tie. That shows only as a missing row.
+            if (mark != Leaf.NO_ROW || at.leaf.compareFence(key, keyLength, skip) <= 0) {
+                untilSample--;
+                return found(mark, hint.whole);
+            }
+        }
+        return descend(group, key, keyLength, frame);
+    }
+
+    /** Holds the value that was last found, until this cursor's next call. */
+    public byte[] buffer() {
+        return at.leaf.bytes();
+    }
+
+    public int offset() {
+        return at.leaf.valueStart();
+    }
+
+    public int length() {
+        return length;
+    }
+
+    /** What {@link Range#scan} gives at a frame, or null if that is unknown. */
+    public @Nullable List<Entry> scan(int group, Range range, long frame, long maxBytes) {
+        GroupRows rows = ask(group);
+        if (rows != null && range.isEmpty()) {
+            return rows.window.covers(frame) ? List.of() : null;
+        }
+        Table table = rows == null ? null : table(rows, range.from(), range.from().length, READS_PER_SCAN);
+        return rows == null || table == null ? null : scan.run(rows, table, range, frame, maxBytes);
+    }
+
+    /** Names a row that is likely to be read soon, or the start of a scan. The key is copied. */
+    public void expect(int group, byte[] key, int keyLength) {
+        GroupRows rows = store.find(group);
+        long id = Table.idOf(key, keyLength);
+        Table table = rows == null ? null : rows.tables.get(id);
+        if (rows == null || table == null) {
+            return;
+        }
+        int generation = cells.generation();
+        Window window = rows.window;
+        Index index = table.indexFor(key, keyLength);
+        long word = Keys.word(key, keyLength, Table.prefixLength(id));
+        Hint hint = hintFor(id, word);
+        if (index != null && !hint.holds(group, id, word, keyLength, generation, window.newest())) {
+            hint.begin(group, id, word, keyLength, generation, window, index);
+            prefetch.add(hint, index, word, key, keyLength);
+        }
+    }
+
+    /** Brings the rows that are expected into the processor's cache, with their misses overlapping. */
+    public void prefetch() {
+        prefetch.run();
+    }
+
+    private Found descend(int group, byte[] key, int keyLength, long frame) {
+        GroupRows rows = ask(group);
+        Table table = rows == null ? null : table(rows, key, keyLength, 1);
+        if (rows == null || table == null) {
+            return Found.UNKNOWN;
+        }
+        for (int tries = 0; tries < MOST_TRIES; tries++) {
+            int generation = cells.generation();
+            Window window = rows.window;
+            Index index = window.covers(frame) ? table.indexFor(key, keyLength) : null;
+            if (index == null) {
+                return Found.UNKNOWN;
+            }
+            if (at.seek(index, key, keyLength, generation) && at.leaf.rewind(frame, generation)) {
+                long word = Keys.word(key, keyLength, index.prefix.length);
+                Hint hint = hintFor(table.id(), word);
+                hint.begin(group, table.id(), word, keyLength, generation, window, index);
+                hint.cell = at.loaded();
+                return found(at.leaf.search(key, keyLength, index.prefix.length), index.whole);
+            }
+            if (cells.isStill(generation)) {
+                return Found.UNKNOWN;
+            }
+        }
+        return Found.UNKNOWN;
+    }
+
+    private Hint hintFor(long table, long word) {
+        return hints[
+                (int) (((table ^ word ^ (word >>> Integer.SIZE)) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - HINT_BITS))];
+    }
+
+    private Found found(int mark, boolean whole) {
+        length = Leaf.valueLength(mark);
+        if (mark >= Leaf.FIRST_LENGTH) {
+            return Found.FOUND;
+        }
+        return mark == Leaf.ABSENT || (mark == Leaf.NO_ROW && whole) ? Found.ABSENT : Found.UNKNOWN;
+    }
+
+    private @Nullable GroupRows ask(int group) {
+        GroupRows rows = store.find(group);
+        if (rows != null && !rows.asked) {
+            rows.asked = true;
+        }
+        return rows;
+    }
+
+    private @Nullable Table table(GroupRows rows, byte[] key, int keyLength, int reads) {
+        long id = Table.idOf(key, keyLength);
+        Table table = rows.tables.get(id);
+        if (table == null) {
+            rows.missedTable = id;
+        } else if (--untilSample < 0 || table.sampledReads == 0) {
+            table.sampledReads += untilSample < 0 ? SAMPLE * reads : reads;
+            untilSample += untilSample < 0 ? SAMPLE : 0;
+        }
+        return table;
+    }
+}

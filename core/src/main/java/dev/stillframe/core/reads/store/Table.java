@@ -1,0 +1,108 @@
+package dev.stillframe.core.reads.store;
+
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.StateKeys;
+import org.jspecify.annotations.Nullable;
+
+/** What a store holds of one table of one group, and how much it is read. */
+public final class Table {
+    /** The id of keys that no store holds. */
+    public static final long NONE = 0;
+
+    /** The id of the table whose one row says which code a group runs. */
+    public static final long DEPLOYMENT = 1;
+
+    /** What a table with no rows takes. */
+    public static final long EMPTY_BYTES = 32;
+
+    private final long id;
+    private final byte[] prefix;
+    private final byte[] end;
+
+    /** Every row, from the first up to wherever the fill has come. */
+    volatile @Nullable Index whole;
+
+    /** Rows that were fetched one by one. */
+    volatile @Nullable Index hot;
+
+    /** A sample of the lookups. Lanes add to it with no care for each other, since a lost one does no harm. */
+    int sampledReads;
+
+    /** The key at which the next hot rows are evicted. */
+    byte[] hand;
+
+    Table(long id) {
+        this.id = id;
+        this.prefix = prefixOf(id);
+        this.end = StateKeys.after(prefix);
+        this.hand = prefix;
+    }
+
+    /** A service's table is known by its prefix, which is negative. */
+    static long idOf(byte[] key, int length) {
+        if (length >= Long.BYTES && key[0] < 0) {
+            return Keys.word(key, length, 0);
+        }
+        boolean deployment = length >= 2 && key[0] == 0 && key[1] == StateKeys.Space.DEPLOYMENT.ordinal();
+        return deployment ? DEPLOYMENT : NONE;
+    }
+
+    /** No key follows the prefix -1, so that table would have no end. */
+    static boolean canBeHeld(long id) {
+        return id < -1 || id == DEPLOYMENT;
+    }
+
+    static int prefixLength(long id) {
+        return id < 0 ? Long.BYTES : 2;
+    }
+
+    public static byte[] prefixOf(long id) {
+        return id < 0
+                ? new Encoder(Long.BYTES).i64(id).toBytes()
+                : StateKeys.Space.DEPLOYMENT.key().toBytes();
+    }
+
+    public long id() {
+        return id;
+    }
+
+    /** The first key after the table. */
+    public byte[] end() {
+        return end;
+    }
+
+    /** The first key that the fill has not reached, or null if the table is held whole. */
+    public byte @Nullable [] unfilledFrom() {
+        Index index = whole;
+        return index == null ? prefix : index.limit();
+    }
+
+    /** The bytes of the part that is filled. */
+    public long wholeBytes() {
+        Index index = whole;
+        return index == null ? 0 : index.sizeBytes();
+    }
+
+    /** About how many lookups there have been since this was last called. A scan counts as several. */
+    public long takeReads() {
+        long reads = sampledReads;
+        sampledReads = 0;
+        return reads;
+    }
+
+    /** The index that may know of a key. */
+    @Nullable
+    Index indexFor(byte[] key, int length) {
+        Index index = whole;
+        return index != null && index.covers(key, length) ? index : hot;
+    }
+
+    byte[] prefix() {
+        return prefix;
+    }
+
+    long hotBytes() {
+        Index index = hot;
+        return index == null ? 0 : index.sizeBytes();
+    }
+}

@@ -1,0 +1,155 @@
+package dev.stillframe.core.runtime.call;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call from outside.
+ *
+ * @param argument JSON, as the client sent it
+ * @param deadlineMs the time allowed, or 0 for the default
+ * @param caller the name of the client's key
+ * @param admin whether the caller may call methods that are exposed to the admin only
+ * @param traceparent the W3C trace context that its trace should name
+ */
+public record Request(
+        boolean update,
+        String service,
+        String method,
+        byte[] argument,
+        @Nullable String token,
+        int deadlineMs,
+        Consistency consistency,
+        @Nullable String idempotencyKey,
+        boolean proof,
+        boolean trace,
+        String caller,
+        boolean admin,
+        @Nullable String traceparent) {
+
+    public static final String ANONYMOUS = "anonymous";
+
+    /** A call that belongs to no wider trace. */
+    public Request(
+            boolean update,
+            String service,
+            String method,
+            byte[] argument,
+            @Nullable String token,
+            int deadlineMs,
+            Consistency consistency,
+            @Nullable String idempotencyKey,
+            boolean proof,
+            boolean trace,
+            String caller,
+            boolean admin) {
+        this(
+                update,
+                service,
+                method,
+                argument,
+                token,
+                deadlineMs,
+                consistency,
+                idempotencyKey,
+                proof,
+                trace,
+                caller,
+                admin,
+                null);
+    }
+
+    /** A read with every default. */
+    public static Request read(String service, String method, byte[] argument, @Nullable String token) {
+        return new Request(
+                false, service, method, argument, token, 0, Consistency.FRAME, null, false, false, ANONYMOUS, true);
+    }
+
+    /** An update with every default. */
+    public static Request update(String service, String method, byte[] argument, @Nullable String idempotencyKey) {
+        return new Request(
+                true,
+                service,
+                method,
+                argument,
+                null,
+                0,
+                Consistency.FRAME,
+                idempotencyKey,
+                false,
+                false,
+                ANONYMOUS,
+                true);
+    }
+
+    public static Request parse(Decoder in) {
+        return new Request(
+                in.bool(),
+                in.string(),
+                in.string(),
+                in.bytes(),
+                in.optionalString(),
+                in.below(Integer.MAX_VALUE),
+                in.oneOf(Consistency.values()),
+                in.optionalString(),
+                in.bool(),
+                in.bool(),
+                in.string(),
+                in.bool(),
+                in.optionalString());
+    }
+
+    public void write(Encoder out) {
+        out.bool(update)
+                .string(service)
+                .string(method)
+                .bytes(argument)
+                .optionalString(token)
+                .varint(deadlineMs);
+        out.varint(consistency.ordinal())
+                .optionalString(idempotencyKey)
+                .bool(proof)
+                .bool(trace)
+                .string(caller)
+                .bool(admin)
+                .optionalString(traceparent);
+    }
+
+    /** The time allowed, in microseconds. A client cannot know the cluster's limit, so it may ask for more. */
+    public long allowedMicros(Limits limits) {
+        return deadlineMs > 0
+                ? Math.min(deadlineMs * 1000L, limits.micros(Limit.MAX_DEADLINE_MS))
+                : limits.micros(update ? Limit.UPDATE_DEADLINE_MS : Limit.READ_DEADLINE_MS);
+    }
+
+    /** What set its deadline. */
+    public String describeDeadline(Limits limits) {
+        if (deadlineMs <= 0) {
+            return limits.describe(update ? Limit.UPDATE_DEADLINE_MS : Limit.READ_DEADLINE_MS);
+        }
+        return deadlineMs > limits.get(Limit.MAX_DEADLINE_MS)
+                ? limits.describe(Limit.MAX_DEADLINE_MS)
+                : "the caller allowed " + deadlineMs + " ms";
+    }
+
+    /** The same call, addressed to one shard. */
+    public Request to(String shard) {
+        return new Request(
+                update,
+                shard,
+                method,
+                argument,
+                null,
+                deadlineMs,
+                consistency,
+                idempotencyKey,
+                proof,
+                trace,
+                caller,
+                admin,
+                traceparent);
+    }
+}

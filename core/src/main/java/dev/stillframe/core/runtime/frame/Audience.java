@@ -1,0 +1,80 @@
+package dev.stillframe.core.runtime.frame;
+
+import dev.stillframe.core.runtime.node.Node;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Those who get a leader's table for their own use: nodes that serve reads, nodes that have asked, and its followers. */
+final class Audience {
+    private static final long LEASE_MICROS = 4 * Questions.LISTEN_MICROS;
+    /** How often a follower that serves no reads gets the table, in a batch that goes to it anyway. */
+    private static final long REFRESH_MICROS = 100_000;
+
+    private record Told(long version, long atMicros) {}
+
+    private final Node node;
+    private final SealTable table;
+    private final Leaders leaders;
+    private final Pace pace;
+    /** By node, when its lease ends. */
+    private final Map<Integer, Long> listeners = new LinkedHashMap<>();
+    /** By node, the stamp that it waits for this group to seal. */
+    private final Map<Integer, Long> askers = new LinkedHashMap<>();
+
+    private final Map<Integer, Told> followers = new HashMap<>();
+    private long toldLeaders;
+    private long toldWanted;
+
+    Audience(Node node, SealTable table, Leaders leaders) {
+        this.node = node;
+        this.table = table;
+        this.leaders = leaders;
+        this.pace = new Pace(node.timers());
+    }
+
+    void listen(int listener) {
+        if (listeners.put(listener, node.now() + LEASE_MICROS) == null) {
+            node.send(listener, table.whole());
+        }
+    }
+
+    void await(int asker, long stamp) {
+        askers.put(asker, stamp);
+    }
+
+    boolean hasListeners() {
+        return !listeners.isEmpty();
+    }
+
+    /** {@code covered} is the newest frame that all words cover. */
+    void turn(long ownSeal, long covered) {
+        askers.entrySet().removeIf(asker -> {
+            if (asker.getValue() <= ownSeal) {
+                node.send(asker.getKey(), table.whole());
+            }
+            return asker.getValue() <= ownSeal;
+        });
+        if (!listeners.isEmpty() && pace.take(covered, table.version(), false)) {
+            listeners.values().removeIf(until -> until <= node.now());
+            listeners.keySet().forEach(listener -> node.send(listener, table.whole()));
+        }
+        // When the updates stop, every node that may be asked soon shows the last of them.
+        boolean settled = table.wanted() > toldWanted && covered >= table.wanted();
+        toldWanted = settled ? table.wanted() : toldWanted;
+        boolean urgent = (settled && node.topology().readers().isEmpty()) || leaders.version() > toldLeaders;
+        toldLeaders = leaders.version();
+        for (int replica = 0; replica < node.topology().replicas(); replica++) {
+            int follower = node.sibling(replica);
+            if (follower != node.self() && (urgent || (node.outbox().isOpen(follower) && needsRefresh(follower)))) {
+                followers.put(follower, new Told(table.version(), node.now()));
+                node.send(follower, table.whole());
+            }
+        }
+    }
+
+    private boolean needsRefresh(int follower) {
+        Told told = followers.get(follower);
+        return told == null || (told.version() != table.version() && node.now() - told.atMicros() >= REFRESH_MICROS);
+    }
+}

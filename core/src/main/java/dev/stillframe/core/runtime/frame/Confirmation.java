@@ -1,0 +1,23 @@
+package dev.stillframe.core.runtime.frame;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.link.LinkMessage;
+import dev.stillframe.core.runtime.link.Tag;
+
+/** A leader's answer to an {@link Ask}: when that was sent, its group had sealed nothing after {@code sealed}. */
+public record Confirmation(long question, long sealed) implements LinkMessage {
+    public static Confirmation read(Decoder in) {
+        return new Confirmation(in.i64(), in.i64());
+    }
+
+    @Override
+    public Tag tag() {
+        return Tag.CONFIRMATION;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.i64(question).i64(sealed);
+    }
+}

@@ -1,0 +1,260 @@
+package dev.stillframe.core.runtime.frame;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Picks and judges the frames of one node's reads, with or without a group. Each method says which threads may call it. */
+public final class Frames {
+    /** How far a group may trail the newest seal before the stable frame leaves it out. */
+    private static final long SILENT_MICROS = 800_000;
+    /** How long a read waits for a frame that suits every group, before it tries one that may suit its own. */
+    private static final long PATIENCE_MICROS = 60_000;
+    /** How long a wait is left to the rounds that are under way, before it asks for anything. */
+    private static final long ROUND_MICROS = 8_000;
+    /** For this long after a read, a node keeps itself informed. */
+    private static final long DEMAND_MICROS = 5_000_000;
+    /** A clock that jumps this far against the monotonic one may mean that the machine was suspended. */
+    private static final long JUMP_MICROS = 100_000;
+    /** For a node whose own leader is silent, or that has none: the age of an anchor that shows it well informed. */
+    private static final long PROMPT_MICROS = 2 * Questions.LISTEN_MICROS;
+
+    private static final int MOST_SOUGHT = 64;
+
+    private record Waiting(Choice choice, long sinceMicros, long untilMicros, Consumer<Verdict> done) {}
+
+    private record Sought(long frame, Heights groups, long sinceMicros) {}
+
+    private final Node node;
+    private final Horizon horizon;
+    private final SealTable table;
+    private final Anchors anchors;
+    private final Questions questions;
+    /** The staleness limit, less a part for the drift of this node's clock. */
+    private final long stalenessMicros;
+    /** By group, the stamp that this node's store has reached, or 0. */
+    private final long[] followed;
+
+    private final List<Sought> sought = new ArrayList<>();
+    private List<Waiting> waiting = new ArrayList<>();
+    private long followedVersion;
+    private long viewVersion = -1;
+    private long wallLeadMicros;
+    private long clockOffset;
+    private volatile View view = View.NONE;
+    private volatile long promptUntil = Long.MIN_VALUE;
+    private volatile long demandAt = Long.MIN_VALUE / 2;
+
+    public Frames(Node node, Horizon horizon) {
+        this.node = node;
+        this.horizon = horizon;
+        this.table = horizon.table;
+        this.anchors = horizon.anchors;
+        this.questions = new Questions(node, horizon);
+        this.stalenessMicros = node.limits().micros(Limit.STALENESS_MS) / 100 * 99;
+        this.followed = new long[node.settings().groupRoom()];
+        this.wallLeadMicros = node.host().wallMicros() - node.now();
+    }
+
+    /** Any thread: begins the choice for a read that has just arrived, with its token's frame or 0. */
+    public Choice choose(long token, boolean fresh) {
+        long now = node.host().monotonicMicros();
+        noteDemand(now);
+        boolean suspended = hasJumped(view.wallLeadMicros(), node.host().wallMicros() - now);
+        return new Choice(this, token, now, fresh || suspended ? now : now - stalenessMicros);
+    }
+
+    /** Any thread: whether a read is likely to get a frame here without a long wait. If not, relay it. */
+    public boolean isPrompt() {
+        return node.host().monotonicMicros() <= promptUntil;
+    }
+
+    /** Any thread: the frame that a read with no token would get now, or 0. */
+    public long stable() {
+        return view.stable();
+    }
+
+    /**
+     * Any thread: whether these groups' updates are in their true order at a frame that cannot move, as for an update's
+     * reads or a backup. {@link Verdict#RUN} means that only a later frame will do, and {@link Verdict#WAIT} that the
+     * caller should {@link #seek} the answer and ask again.
+     */
+    public Verdict orders(long frame, Heights groups) {
+        noteDemand(node.host().monotonicMicros());
+        View now = view;
+        if (View.earliestInOrder(groups, now.words()) > frame) {
+            return Verdict.RUN;
+        }
+        return View.latestInOrder(groups, now.words()) >= frame ? Verdict.STAND : Verdict.WAIT;
+    }
+
+    /** The replica's thread: works toward a verdict of {@link #orders}, for a while. */
+    public void seek(long frame, Heights groups) {
+        if (sought.size() < MOST_SOUGHT) {
+            sought.add(new Sought(frame, groups, node.now()));
+            node.timers().wakeIn(ROUND_MICROS);
+        }
+    }
+
+    /** The replica's thread: takes a choice that must {@link Verdict#WAIT}, and gives it back with another verdict. */
+    public void await(Choice choice, long untilMicros, Consumer<Verdict> done) {
+        node.counters().increment(Counter.FRAMES_AWAITED);
+        node.clock().hearToken(choice.token);
+        waiting.add(new Waiting(choice, node.now(), untilMicros, done));
+    }
+
+    /** The replica's thread: this node's store has a group's changes through a stamp. Frames will not outrun that. */
+    public void followed(int group, long stamp) {
+        followed[group] = stamp;
+        followedVersion++;
+    }
+
+    /** The replica's thread: this node no longer follows a group. */
+    public void unfollowed(int group) {
+        followed(group, 0);
+    }
+
+    public void receive(int from, Confirmation confirmation) {
+        questions.receive(from, confirmation);
+    }
+
+    /** How many reads wait for a frame. */
+    public int count() {
+        return waiting.size();
+    }
+
+    /** Call it after anything that may have brought seals or words, and before the turn's batches leave. */
+    public void turn() {
+        watchForSuspension();
+        long version = table.version() + anchors.version() + followedVersion;
+        if (version != viewVersion) {
+            viewVersion = version;
+            view = nextView();
+        }
+        promptUntil = view.stable() == 0
+                ? Long.MIN_VALUE
+                : Math.max(horizon.inTouchUntil(), questions.answeredAt() + PROMPT_MICROS);
+        if (node.settings().isReader() || horizon.isListenedTo() || node.now() - demandAt < DEMAND_MICROS) {
+            questions.listen();
+        }
+        if (!waiting.isEmpty()) {
+            List<Waiting> all = waiting;
+            waiting = new ArrayList<>();
+            all.forEach(this::review);
+        }
+        sought.removeIf(this::isFound);
+    }
+
+    View view() {
+        return view;
+    }
+
+    private void noteDemand(long now) {
+        // Lanes share this line of cache, so they seldom write it.
+        if (now - demandAt > DEMAND_MICROS / 8) {
+            demandAt = now;
+        }
+    }
+
+    /** The wall clock may have been put right after a suspension, and the cluster clock is by the first batch heard. */
+    private void watchForSuspension() {
+        long wallLead = node.host().wallMicros() - node.host().monotonicMicros();
+        long offset = node.clock().isSet() ? node.clock().offset() : 0;
+        if (hasJumped(wallLeadMicros, wallLead) || (clockOffset != 0 && hasJumped(clockOffset, offset))) {
+            node.counters().increment(Counter.CLOCK_JUMPS);
+            anchors.forget(node.now() - 1);
+        }
+        wallLeadMicros = wallLead;
+        clockOffset = offset;
+    }
+
+    /** A jump back counts too, since a clock that is set back can hide a suspension's jump ahead. */
+    private static boolean hasJumped(long leadBefore, long lead) {
+        return Math.abs(lead - leadBefore) > JUMP_MICROS;
+    }
+
+    private View nextView() {
+        Word[] words = table.copyOfWords();
+        long bar = Math.max(1, table.newest() - SILENT_MICROS);
+        Heights live = new Heights(words.length);
+        long covered = table.newest();
+        long heardByAll = covered;
+        for (int group : node.topology().groupNumbers()) {
+            if (words[group].sealed() >= bar) {
+                live.add(group, 0);
+                covered = Math.min(covered, words[group].leastHeard(bar));
+                covered = followed[group] < bar ? covered : Math.min(covered, followed[group]);
+                heardByAll = Math.min(heardByAll, words[group].leastHeard(0));
+            }
+        }
+        View last = view;
+        boolean advanced = live.next(0) >= 0 && covered > last.stable();
+        long stable = advanced ? covered : last.stable();
+        anchors.date(node.topology().groupNumbers(), words, stable);
+        return new View(
+                stable,
+                advanced ? words : last.stableWords(),
+                words,
+                Math.min(stable, heardByAll),
+                table.newest(),
+                live,
+                View.earliestInOrder(live, words),
+                anchors.copyOfReached(words.length),
+                anchors.copyOfYoungest(words.length),
+                anchors.last(),
+                wallLeadMicros);
+    }
+
+    private void review(Waiting read) {
+        Choice choice = read.choice();
+        Heights touched = choice.touched();
+        Verdict verdict = choice.reconsider(view);
+        if (verdict == Verdict.WAIT && touched == null && node.timers().isDue(giveUpAt(read))) {
+            verdict = choice.guess(view);
+        }
+        if (verdict != Verdict.WAIT || node.timers().isDue(read.untilMicros())) {
+            node.timers().wakeIn(0);
+            read.done().accept(verdict == Verdict.WAIT ? Verdict.REFUSE : verdict);
+            return;
+        }
+        waiting.add(read);
+        if (touched != null) {
+            if (touched.count() == 1 || node.timers().isDue(read.sinceMicros() + ROUND_MICROS)) {
+                confirm(touched, choice.earliest());
+            }
+        } else if (choice.isFresh()
+                || view.anchor().atMicros() < choice.since
+                || view.heardByAll() < view.stable()
+                || node.timers().isDue(read.sinceMicros() + ROUND_MICROS)) {
+            questions.anchor(choice.arrivedAt, choice.earliest());
+        }
+    }
+
+    /** A read with little time keeps half of it for running. */
+    private static long giveUpAt(Waiting read) {
+        return read.sinceMicros() + Math.min(PATIENCE_MICROS, (read.untilMicros() - read.sinceMicros()) / 2);
+    }
+
+    private boolean isFound(Sought wish) {
+        if (orders(wish.frame(), wish.groups()) != Verdict.WAIT) {
+            return true;
+        }
+        if (!node.timers().isDue(wish.sinceMicros() + PATIENCE_MICROS / 2)) {
+            return false;
+        }
+        confirm(wish.groups(), wish.frame());
+        return true;
+    }
+
+    private void confirm(Heights groups, long stamp) {
+        for (int group = groups.next(0); group >= 0; group = groups.next(group + 1)) {
+            if (node.topology().hasGroup(group)) {
+                questions.confirm(group, stamp);
+            }
+        }
+    }
+}

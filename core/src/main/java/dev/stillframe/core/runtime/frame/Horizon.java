@@ -1,0 +1,158 @@
+package dev.stillframe.core.runtime.frame;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.runtime.node.Node;
+
+/** What a node knows of the present: every group's seal, and how long ago its own group was sure of its leader. */
+public final class Horizon {
+    private static final long NEVER = Long.MIN_VALUE / 2;
+    private static final long IN_TOUCH_MICROS = 300_000;
+    private static final long IDLE_STEP_MICROS = 130_000;
+    private static final long EAGER_MICROS = 2_000_000;
+
+    final Leaders leaders;
+    final SealTable table;
+    final Anchors anchors;
+    private final Node node;
+    private long contactAt = NEVER;
+    private long stepMicros;
+    private long eagerUntil = NEVER;
+
+    // While it leads.
+    private long roundAt;
+    private long certificateRoundAt;
+    private long echoRoundAt;
+    private long followedAt = NEVER;
+    private int hub = Topology.NO_NODE;
+    private boolean listenedTo;
+
+    public Horizon(Node node, Leaders leaders) {
+        this.node = node;
+        this.leaders = leaders;
+        this.table = new SealTable(node, leaders);
+        this.anchors = new Anchors(node);
+    }
+
+    /** Takes in another node's {@link Bulletin}. */
+    public void merge(Decoder bulletin) {
+        table.merge(bulletin);
+    }
+
+    /** Passes a request on to this replica's leader, with whatever came along with it. */
+    public void forward(Ask ask, int leader) {
+        node.send(leader, table.whole());
+        node.send(leader, ask);
+    }
+
+    /** Hears that at the monotonic time {@code atMicros}, this node's group had sealed nothing after a stamp. */
+    public void anchor(long sealed, long atMicros) {
+        table.seal(node.group(), sealed);
+        anchors.add(node.group(), sealed, atMicros);
+    }
+
+    /** Hears that a majority followed the leader until about this monotonic time. No promise rests on it. */
+    public void contact(long atMicros) {
+        if (atMicros > contactAt) {
+            stepMicros = Math.min(atMicros - contactAt, IDLE_STEP_MICROS);
+            contactAt = atMicros;
+        }
+    }
+
+    /** False once another node is likely to serve a client better. Contact is rarer in an idle group, which has longer. */
+    public boolean isInTouch() {
+        return node.now() <= inTouchUntil();
+    }
+
+    /** Has every group cut its blocks less often for a while. The news rides on the seals. */
+    public void crowd(long forMicros) {
+        table.crowd(node.clock().now() + forMicros);
+    }
+
+    public boolean isCrowded() {
+        return node.clock().now() < table.crowdedUntil();
+    }
+
+    /** Blocks are cut at the multiples of this on the cluster clock, so that all groups seal each stamp together. */
+    public long blockIntervalMicros() {
+        long least = node.settings().blockIntervalMicros();
+        return isCrowded() ? Math.max(least, node.limits().micros(Limit.CROWDED_BLOCK_INTERVAL_MS)) : least;
+    }
+
+    /** Notes that others read from this replica, so that it wants each certificate at once for a while. */
+    public void beEager() {
+        eagerUntil = node.now() + EAGER_MICROS;
+    }
+
+    public boolean isEager() {
+        return node.now() < eagerUntil;
+    }
+
+    /** The time that a leader's pulse carries now. */
+    public long pulseAt() {
+        return Math.max(node.now(), roundAt);
+    }
+
+    /** Eager followers should have had a pulse of this time. */
+    public long certificateRoundAt() {
+        return certificateRoundAt;
+    }
+
+    /** A majority should echo a pulse of this time at once. */
+    public long echoRoundAt() {
+        return echoRoundAt;
+    }
+
+    /** Hears that a majority, this leader included, has echoed pulses of this time. */
+    public void followed(long pulseAt) {
+        followedAt = Math.max(followedAt, pulseAt);
+    }
+
+    public void stopLeading() {
+        lead(Topology.NO_NODE, false);
+    }
+
+    /** Returns a time that no pulse so far has had, and that every later one will have reached. */
+    long beginRound(boolean certificate, boolean echo) {
+        roundAt = pulseAt() + 1;
+        certificateRoundAt = certificate ? roundAt : certificateRoundAt;
+        echoRoundAt = echo ? roundAt : echoRoundAt;
+        return roundAt;
+    }
+
+    boolean isConfirmed(long pulseAt) {
+        return followedAt >= pulseAt || node.settings().isSoleVoter();
+    }
+
+    long inTouchUntil() {
+        return contactAt + IN_TOUCH_MICROS + stepMicros;
+    }
+
+    void lead(int ownHub, boolean hasListeners) {
+        hub = ownHub;
+        listenedTo = hasListeners;
+    }
+
+    /** The hub that this node reports to, if it leads. */
+    int hub() {
+        return hub;
+    }
+
+    boolean isListenedTo() {
+        return listenedTo;
+    }
+
+    /** Sends a request and this node's table to a group's leader and, in case that has changed, to any of its replicas. */
+    void ask(int group, Ask ask, boolean doubtingLeader) {
+        int leader = leaders.node(group);
+        forward(ask, leader);
+        if (doubtingLeader) {
+            int other = node.topology()
+                    .node(group, node.host().random().nextInt(node.topology().voting()));
+            if (other != leader && other != node.self()) {
+                forward(ask, other);
+            }
+        }
+    }
+}

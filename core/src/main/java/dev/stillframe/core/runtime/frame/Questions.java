@@ -1,0 +1,118 @@
+package dev.stillframe.core.runtime.frame;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.Arrays;
+import java.util.List;
+
+/** What a node that serves reads asks of leaders: to be kept informed, and to confirm their seals when a read waits. */
+final class Questions {
+    static final long LISTEN_MICROS = 250_000;
+    private static final long UNANSWERED_MICROS = 30_000;
+    /** The least time between questions to one group, which all waiting reads share. */
+    private static final long GAP_MICROS = 5_000;
+    /** After this long with another group, a node tries its usual one again. */
+    private static final long AWAY_MICROS = 3_000_000;
+
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
+    private final Node node;
+    private final Horizon horizon;
+    /** Added to the time of a question, so that an answer to an earlier run of this node matches none. */
+    private final long nonce;
+
+    private final long startedAt;
+    /** By group, the times of the last question, and of the last that was answered. */
+    private final long[] askedAt;
+
+    private final long[] answeredAt;
+    private long lastAnsweredAt = NEVER;
+    private long listenAt = NEVER;
+    private long listenedAt = NEVER;
+    private int listenedTo = Topology.NO_GROUP;
+    private int away = Topology.NO_GROUP;
+    private long awayUntil;
+
+    Questions(Node node, Horizon horizon) {
+        this.node = node;
+        this.horizon = horizon;
+        this.nonce = node.host().random().nextLong();
+        this.startedAt = node.now();
+        this.askedAt = new long[node.settings().groupRoom()];
+        this.answeredAt = new long[askedAt.length];
+        Arrays.fill(askedAt, NEVER);
+        Arrays.fill(answeredAt, NEVER);
+    }
+
+    void receive(int from, Confirmation confirmation) {
+        long at = confirmation.question() - nonce;
+        int group = node.topology().groupOf(from);
+        if (at >= startedAt && at <= node.now() && group != Topology.NO_GROUP) {
+            answeredAt[group] = Math.max(answeredAt[group], at);
+            lastAnsweredAt = Math.max(lastAnsweredAt, at);
+            horizon.anchors.add(group, confirmation.sealed(), at);
+        }
+    }
+
+    /** The time of the last question that any group has answered. */
+    long answeredAt() {
+        return lastAnsweredAt;
+    }
+
+    /** Renews this node's place among some leader's listeners, and finds another leader if that one does not answer. */
+    void listen() {
+        boolean unanswered = listenedTo != Topology.NO_GROUP && answeredAt[listenedTo] < listenedAt;
+        if (!node.timers().isDue(unanswered ? listenedAt + LISTEN_MICROS / 2 : listenAt)) {
+            return;
+        }
+        if (unanswered) {
+            List<Integer> groups = node.topology().groupNumbers();
+            away = groups.get(node.host().random().nextInt(groups.size()));
+            awayUntil = node.now() + AWAY_MICROS;
+        }
+        int hub = horizon.hub();
+        listenedTo = hub == Topology.NO_NODE ? home() : node.topology().groupOf(hub);
+        listenedAt = node.now();
+        listenAt = node.now() + LISTEN_MICROS;
+        node.timers().wakeIn(LISTEN_MICROS / 2);
+        horizon.ask(listenedTo, new Ask(node.self(), Ask.Kind.LISTEN, 0, node.now() + nonce), unanswered);
+    }
+
+    /** Asks for an anchor from after a time, which in time dates every group. */
+    void anchor(long sinceMicros, long stamp) {
+        int own = node.group();
+        if (own != Topology.NO_GROUP) {
+            confirm(own, sinceMicros, stamp);
+        }
+        if (home() != own) {
+            confirm(home(), sinceMicros, stamp);
+        }
+    }
+
+    /** Asks a group to seal a stamp and to confirm a new word, unless it has been asked lately. */
+    void confirm(int group, long stamp) {
+        confirm(group, NEVER, stamp);
+    }
+
+    /** Asks sooner if the last question was from before a time. */
+    private void confirm(int group, long sinceMicros, long stamp) {
+        boolean unanswered = answeredAt[group] < askedAt[group];
+        long gap = askedAt[group] < sinceMicros ? GAP_MICROS : UNANSWERED_MICROS;
+        if (node.timers().isDue(askedAt[group] + gap)) {
+            askedAt[group] = node.now();
+            node.timers().wakeIn(UNANSWERED_MICROS);
+            horizon.ask(group, new Ask(node.self(), Ask.Kind.CONFIRM, stamp, node.now() + nonce), unanswered);
+        }
+    }
+
+    /** Its own group, or else a hub's. */
+    private int home() {
+        Topology topology = node.topology();
+        if (node.now() < awayUntil && topology.hasGroup(away) && !horizon.isInTouch()) {
+            return away;
+        }
+        return node.settings().hasGroup()
+                ? node.group()
+                : Sections.hubOf(Sections.groupsOf(node.self() % Sections.count(topology), topology), horizon.table);
+    }
+}

@@ -1,0 +1,47 @@
+package dev.stillframe.core.runtime.frame;
+
+import dev.stillframe.core.base.cluster.Topology;
+import java.util.List;
+
+/**
+ * Divides the groups into sections, each with a <em>hub</em>: the leader that gathers its section's seals and words,
+ * trades them with the other hubs, and hands back everybody's. Each node works this out from its own table, and a
+ * disagreement costs only time.
+ */
+final class Sections {
+    private static final int MOST_GROUPS = 16;
+
+    private Sections() {}
+
+    static int count(Topology topology) {
+        return Math.ceilDiv(topology.groupNumbers().size(), MOST_GROUPS);
+    }
+
+    static List<Integer> groupsOf(int section, Topology topology) {
+        List<Integer> all = topology.groupNumbers();
+        int count = count(topology);
+        return all.subList(all.size() * section / count, all.size() * (section + 1) / count);
+    }
+
+    /** The groups of a group's section. */
+    static List<Integer> around(int group, Topology topology) {
+        int section = 0;
+        while (section + 1 < count(topology) && groupsOf(section, topology).getLast() < group) {
+            section++;
+        }
+        return groupsOf(section, topology);
+    }
+
+    /**
+     * The group whose leader is a section's hub. Replies wait for that leader's own seal anyway, so its failure stalls
+     * nothing more. It is the last that keeps up, because services with one shard fill the first groups.
+     */
+    static int hubOf(List<Integer> section, SealTable table) {
+        for (int group : section.reversed()) {
+            if (!table.isLagging(group)) {
+                return group;
+            }
+        }
+        return section.getLast();
+    }
+}

@@ -1,0 +1,21 @@
+package dev.stillframe.core.runtime.host;
+
+import java.io.IOException;
+import java.util.List;
+
+/** A replica's flat data folder. Calls block, so they belong to start-up or a {@link Worker}. */
+public interface Disk {
+    /** The names of the files, sorted. */
+    List<String> list() throws IOException;
+
+    /** Opens a file, and creates it if it is missing. */
+    DiskFile open(String name) throws IOException;
+
+    /** Atomically replaces {@code to}. */
+    void rename(String from, String to) throws IOException;
+
+    void delete(String name) throws IOException;
+
+    /** Makes earlier creations, renames and deletions survive a power loss. */
+    void syncFolder() throws IOException;
+}

@@ -1,0 +1,67 @@
+package dev.stillframe.core.runtime.host;
+
+import dev.stillframe.core.app.InvalidApplication;
+import dev.stillframe.core.app.Program;
+import java.util.random.RandomGenerator;
+
+/** A replica's clocks, randomness, links and disk. One thread calls the replica, and the replica calls these. */
+public interface Host {
+    /** A clock that never goes back, and goes on while the process is paused. Its origin is arbitrary but positive. */
+    long monotonicMicros();
+
+    /** The time since 1970 by the wall clock, which may be wrong and may jump. */
+    long wallMicros();
+
+    /** The processor time that the replica's thread has used. Code takes none in a simulation. */
+    default long cpuMicros() {
+        return 0;
+    }
+
+    /** Differs from one start to the next. */
+    RandomGenerator random();
+
+    /** Sends a batch, copying it before it returns. It may be lost, late, repeated or reordered, but not altered. */
+    void send(int node, byte[] batch, int length);
+
+    Disk disk();
+
+    /** For the log's writes, which must not queue behind long jobs. */
+    Worker logWorker();
+
+    /** For long jobs: checkpoints, state transfer and loading applications. */
+    Worker bulkWorker();
+
+    /** For making proofs, which have deadlines. A real host keeps them from queueing behind long jobs. */
+    default Worker proofWorker() {
+        return bulkWorker();
+    }
+
+    /** For pieces of tables and other nodes' long scans, which must not wait behind a checkpoint. It may run several at once. */
+    default Worker fillWorker() {
+        return bulkWorker();
+    }
+
+    /** For updates, and whatever else may run service code. Its jobs are given one at a time. */
+    default Worker serviceWorker() {
+        return bulkWorker();
+    }
+
+    /** The processor time that the service worker's thread has used. */
+    default long serviceCpuMicros() {
+        return 0;
+    }
+
+    /** Gives up the service worker's job, whose callback is then never called. The next job gets a new thread. */
+    default void abandonServiceWorker() {
+        throw new UnsupportedOperationException("no job takes any time here");
+    }
+
+    default ServiceLog serviceLog() {
+        return ServiceLog.STANDARD;
+    }
+
+    /** Loads an application, on a worker. A simulation loads each once for all of its replicas. */
+    default Program load(byte[] jar, int spread) throws InvalidApplication {
+        return Program.load(jar, spread);
+    }
+}

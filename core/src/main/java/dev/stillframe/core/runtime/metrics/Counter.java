@@ -1,0 +1,66 @@
+package dev.stillframe.core.runtime.metrics;
+
+import java.util.Locale;
+
+/** Each count that a replica keeps since its start. */
+public enum Counter {
+    READS("reads answered"),
+    UPDATES("updates answered"),
+    SUB_READS("calls that answered reads made, the first included"),
+
+    PROOFS("reads answered with a proof"),
+    READS_REHEARSED("other nodes' reads that this one ran before it was ready, only to warm its code"),
+    READS_RELAYED("reads passed whole to another node"),
+    LONG_READS("reads that ran so long that they began again on a slow lane"),
+    CALLS_MOVED("calls moved to the group whose rows they kept waiting for"),
+    ROWS_READ("rows and ranges that calls asked for"),
+    ROWS_REUSED("rows and ranges that were at hand in this node's store"),
+    ROWS_FETCHED("rows and ranges asked of other nodes"),
+
+    ROWS_FORESEEN("rows that were fetched before a call had asked for them"),
+    ROWS_READIED("rows that were sought in the store all at once, ahead of the calls that were likely to read them"),
+    ROWS_COPIED("rows that came as part of a whole table"),
+    ROWS_SERVED("rows and ranges sent to other nodes"),
+
+    FETCHES_RETRIED("fetches sent again to another replica"),
+    FETCHES_SHED("other nodes' fetches that were turned away, or dropped at their deadline, for want of time"),
+    FEED_BLOCKS("blocks that were applied to the store"),
+    FEED_BYTES_SENT("bytes of blocks sent to nodes that follow this group"),
+    FEED_MOVES("times that a group's blocks came to be taken from another replica"),
+    FEED_RESTARTS("times that a group's rows were given up, because its blocks could not be followed without a gap"),
+    FEED_REJECTIONS("blocks and pieces of tables that did not match their group's digests"),
+    BATCHES_SENT("batches sent to other nodes"),
+    BYTES_SENT("bytes sent to other nodes"),
+    BLOCKS_CERTIFIED("blocks certified"),
+    MESSAGES_HANDLED("messages that this leader ran or failed"),
+    MESSAGES_FAILED("those of them that failed, and had no callback to tell"),
+    SHARDS_TAKEN_OVER("shards that moved to this leader's group"),
+    TIMERS_FIRED("messages that this leader sent because their time had come"),
+    CONFLICTS("chained updates tried again at a new frame"),
+    RUNS_GIVEN_UP("runs of updates that passed the limit on processor time"),
+    BLOCKS_REPRODUCED("blocks whose updates this follower ran, to check its leader"),
+    CROWDED_BLOCKS("blocks that this leader cut at the longer interval"),
+    DISPUTES("blocks of this leader's that a follower computed differently"),
+    BLOCKS_DISCARDED("blocks that this leader had to make again"),
+    ELECTIONS_WON("elections that this replica won"),
+    STATE_TRANSFERS("times that this replica took its state from a peer"),
+    REBUILDS("times that this replica's digest differed from a certificate"),
+    FRAMES_AWAITED("times that a read waited for a frame, or for evidence that its frame would do"),
+    CLOCK_JUMPS("jumps of the wall clock or the cluster clock, after which this node distrusted what it had heard"),
+    HELD_MICROS("time that certified updates' replies waited for other groups' seals"),
+    HOLDS_BY_CLOCK("replies released without a silent group's seal");
+
+    private final String meaning;
+
+    Counter(String meaning) {
+        this.meaning = meaning;
+    }
+
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public String meaning() {
+        return meaning;
+    }
+}

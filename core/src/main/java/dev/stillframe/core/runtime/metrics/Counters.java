@@ -1,0 +1,49 @@
+package dev.stillframe.core.runtime.metrics;
+
+import dev.stillframe.core.runtime.call.Code;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+
+/** A node's counts. Any thread may add and read. */
+public final class Counters {
+    private final LongAdder[] counts = adders(Counter.values().length);
+    private final LongAdder[] failures = adders(Code.values().length);
+
+    /** By shard. Only one that has been deployed can have an update, which bounds this. */
+    private final Map<String, LongAdder> updates = new ConcurrentHashMap<>();
+
+    public void add(Counter counter, long amount) {
+        counts[counter.ordinal()].add(amount);
+    }
+
+    public void increment(Counter counter) {
+        add(counter, 1);
+    }
+
+    public void failed(Code code) {
+        failures[code.ordinal()].increment();
+    }
+
+    public long get(Counter counter) {
+        return counts[counter.ordinal()].sum();
+    }
+
+    public long failures(Code code) {
+        return failures[code.ordinal()].sum();
+    }
+
+    public void updated(String shard) {
+        updates.computeIfAbsent(shard, _ -> new LongAdder()).increment();
+    }
+
+    public long updatesOf(String shard) {
+        LongAdder count = updates.get(shard);
+        return count == null ? 0 : count.sum();
+    }
+
+    private static LongAdder[] adders(int count) {
+        return Stream.generate(LongAdder::new).limit(count).toArray(LongAdder[]::new);
+    }
+}

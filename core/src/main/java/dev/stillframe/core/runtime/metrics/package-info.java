@@ -1,0 +1,2 @@
+/** What a replica counts. */
+package dev.stillframe.core.runtime.metrics;

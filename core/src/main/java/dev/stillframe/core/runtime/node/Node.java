@@ -1,0 +1,71 @@
+package dev.stillframe.core.runtime.node;
+
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.link.LinkMessage;
+import dev.stillframe.core.runtime.link.Outbox;
+import dev.stillframe.core.runtime.metrics.Counters;
+import dev.stillframe.core.runtime.time.ClusterClock;
+import dev.stillframe.core.runtime.time.Load;
+import dev.stillframe.core.runtime.time.Timers;
+
+/** A replica's settings, time, links, counters and memory, which each of its protocols is given. */
+public record Node(
+        Settings settings,
+        Host host,
+        Timers timers,
+        ClusterClock clock,
+        Outbox outbox,
+        Counters counters,
+        Memory memory) {
+    public static Node of(Settings settings, Host host) {
+        Timers timers = new Timers(host);
+        ClusterClock clock = new ClusterClock(timers);
+        Counters counters = new Counters();
+        return new Node(
+                settings,
+                host,
+                timers,
+                clock,
+                new Outbox(settings, host, clock::now, counters),
+                counters,
+                new Memory(settings));
+    }
+
+    public Topology topology() {
+        return settings.topology();
+    }
+
+    public Limits limits() {
+        return settings.limits();
+    }
+
+    public int self() {
+        return settings.self();
+    }
+
+    public int group() {
+        return settings.group();
+    }
+
+    /** The node number of a replica of this node's group. */
+    public int sibling(int replica) {
+        return topology().node(group(), replica);
+    }
+
+    /** The monotonic clock, in microseconds. */
+    public long now() {
+        return timers.now();
+    }
+
+    public void send(int node, LinkMessage message) {
+        outbox.send(node, message);
+    }
+
+    public Load load() {
+        return timers.load();
+    }
+}

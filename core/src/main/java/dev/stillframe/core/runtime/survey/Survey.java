@@ -1,0 +1,47 @@
+package dev.stillframe.core.runtime.survey;
+
+import dev.stillframe.core.runtime.node.Node;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Gathers every node's {@link Vitals}. It has no timer: only a look starts a round, and watchers share rounds. */
+public final class Survey {
+    private static final long ROUND_MICROS = 500_000;
+
+    /** Long enough that one lost answer does not make a node look dead. */
+    private static final long KEPT_MICROS = 2_500_000;
+
+    private record Heard(Vitals vitals, long at) {}
+
+    private final Node node;
+    private final Map<Integer, Heard> heard = new HashMap<>();
+    private long nextRoundAt = Long.MIN_VALUE;
+
+    public Survey(Node node) {
+        this.node = node;
+    }
+
+    /** Asks every node, this one too, unless it has just done so. */
+    public void poll() {
+        node.timers().refresh();
+        if (node.now() >= nextRoundAt) {
+            nextRoundAt = node.now() + ROUND_MICROS;
+            for (int peer : node.topology().nodeNumbers()) {
+                node.send(peer, new Poll());
+            }
+        }
+    }
+
+    public void receive(int from, Vitals vitals) {
+        heard.put(from, new Heard(vitals, node.now()));
+    }
+
+    /** The newest answer of each node that has answered lately. */
+    public Map<Integer, Vitals> answers() {
+        node.timers().refresh();
+        Map<Integer, Vitals> recent = new HashMap<>();
+        heard.values().removeIf(answer -> node.now() - answer.at() > KEPT_MICROS);
+        heard.forEach((peer, answer) -> recent.put(peer, answer.vitals()));
+        return recent;
+    }
+}

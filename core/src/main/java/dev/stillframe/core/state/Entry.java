@@ -1,4 +1,0 @@
-package dev.stillframe.core.state;
-
-/** One row of a scan. Its arrays are copies, and belong to the caller. */
-public record Entry(byte[] key, byte[] value) {}

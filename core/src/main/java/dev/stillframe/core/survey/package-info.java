@@ -1,2 +1,0 @@
-/** Lets one node see how all the others are doing, at no cost while nobody looks. */
-package dev.stillframe.core.survey;

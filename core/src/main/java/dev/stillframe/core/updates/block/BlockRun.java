@@ -1,0 +1,397 @@
+package dev.stillframe.core.updates.block;
+
+import dev.stillframe.core.across.message.Letter;
+import dev.stillframe.core.across.message.Message;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.group.catalog.PastReleases;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Changes;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.ledger.Overlay;
+import dev.stillframe.core.group.ledger.Regime;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.Tally;
+import dev.stillframe.core.group.state.Draft;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Result;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a block's {@link Commands}. A leader makes them up as it goes, and a replica that reproduces the block runs
+ * them as they came. It belongs to one thread at a time.
+ */
+public final class BlockRun {
+    /** A leader enforced its own limits before an update got into the log. These only stop a replica that has diverged. */
+    private static final Limits REPLAY_LIMITS = Limits.DEFAULTS
+            .with(Limit.STEPS, 1L << 33)
+            .with(Limit.ALLOCATION_BYTES, 1L << 34)
+            .with(Limit.SUB_READS, Integer.MAX_VALUE)
+            .with(Limit.WRITES, Integer.MAX_VALUE)
+            .with(Limit.VALUE_BYTES, Integer.MAX_VALUE);
+
+    private final Settings settings;
+    private final AppliedBlock previous;
+    private final long term;
+    private final Commands opening;
+    private final Catalog catalog;
+    private final long stamp;
+    private final long runningMicros;
+    private final Snapshot base;
+    private final boolean roomy;
+
+    /** A {@link Draft} for format 1, whose root depends on the order of the writes, and otherwise an {@link Overlay}. */
+    private final WritableRows draft;
+
+    private final Receipts receipts;
+    private final boolean hasOldReceipts;
+    private final WritableRows recorded = new RecordedRows();
+    private final List<Item> items = new ArrayList<>();
+    private final Encoder shown = new Encoder();
+    private final Encoder effects = new Encoder();
+    private int[] checks = new int[16];
+    private @Nullable Leap oldestLeap;
+    private Regime regime;
+
+    private long ids;
+    private int updates;
+    private long addedBytes;
+
+    /** {@code catalog} is the code of the previous state. The items of {@code opening} are not applied. */
+    public BlockRun(Settings settings, AppliedBlock previous, long term, Commands opening, Catalog catalog) {
+        Tally before = previous.header().tally();
+        this.settings = settings;
+        this.previous = previous;
+        this.term = term;
+        this.opening = opening;
+        this.catalog = catalog;
+        this.stamp = Math.max(opening.proposedStamp(), previous.stamp() + 1);
+        this.runningMicros = before.runningMicros() + Math.min(stamp - previous.stamp(), Block.LONGEST_STEP_MICROS);
+        this.base = previous.state();
+        this.roomy = isRoomy(settings, base);
+        this.draft = opening.format() == 1 ? base.edit(roomy) : new Overlay(base);
+        this.regime = previous.header().regime();
+        this.oldestLeap = Leap.oldest(draft);
+        this.receipts = new Receipts(draft, height(), runningMicros, before.keyBytes());
+        this.hasOldReceipts = opening.format() == 1 || OldReceipts.areLeft(base);
+        this.ids = before.ids();
+    }
+
+    /** Whether a state is small enough to take a little more heap, and be hashed faster. */
+    public static boolean isRoomy(Settings settings, Snapshot state) {
+        return state.bytes() < settings.heapShareBytes(Limit.STATE_HEAP_PERCENT) / 2;
+    }
+
+    public long height() {
+        return previous.height() + 1;
+    }
+
+    public long stamp() {
+        return stamp;
+    }
+
+    /** Whether the stamp is further from the last than running time follows, as after a jump of the clock or an outage. */
+    public boolean hasLeapt() {
+        return stamp - previous.stamp() > Block.LONGEST_STEP_MICROS;
+    }
+
+    /**
+     * Attempts that expire later than this have their receipts, if they ran. It never falls from one block to the next,
+     * or a forgotten attempt could run again.
+     */
+    public long expiredUpTo() {
+        return oldestLeap == null ? stamp : oldestLeap.fromStamp();
+    }
+
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    /** The state so far. Writing to it adds items, and it keeps the arrays. */
+    public WritableRows state() {
+        return recorded;
+    }
+
+    /** About the most that the state takes by now. */
+    public long stateBytes() {
+        return base.bytes() + addedBytes();
+    }
+
+    public Regime regime() {
+        return regime;
+    }
+
+    public long ids() {
+        return ids;
+    }
+
+    /** All that it has done so far. */
+    public Commands commands() {
+        return new Commands(
+                opening.format(), opening.proposedStamp(), opening.wallMicros(), opening.keyLifeMicros(), items);
+    }
+
+    /** Each update's {@link Execution#check}, or 0 if it failed without a run. */
+    public int[] checks() {
+        return Arrays.copyOf(checks, updates);
+    }
+
+    /** About what its updates' arguments and results take. */
+    public long shownBytes() {
+        return shown.size();
+    }
+
+    public long keyBytes() {
+        return receipts.keyBytes();
+    }
+
+    /** The receipt of an earlier copy of an update. {@code view} is of the previous height. */
+    public @Nullable Receipt findReceipt(ReceiptIndex index, ReceiptIndex.View view, String shard, Identity identity) {
+        Shelf shelf = Shelf.of(shard, identity);
+        ReceiptId id = ReceiptId.of(identity);
+        Receipt receipt = receipts.findGathered(shelf, id);
+        receipt = receipt != null ? receipt : index.find(view, shelf, id);
+        return receipt == null && hasOldReceipts ? OldReceipts.find(base, settings.group(), shard, identity) : receipt;
+    }
+
+    /** About the most that its updates have added to the state so far: rows, messages and receipts. */
+    public long addedBytes() {
+        return addedBytes + effects.size();
+    }
+
+    /** Runs an update on the state so far, and changes nothing. */
+    public Execution execute(Task task, long time, Answers answers, Limits limits) {
+        return new UpdateRun(task, new Transaction(draft, ids), answers, time, settings, limits).run();
+    }
+
+    /** Runs an update with what its leader was told, and changes nothing. Null if it cannot even start. */
+    public @Nullable Execution runAgain(Item.Update item) {
+        Iterator<Result> answers = item.inputs().answers().iterator();
+        try {
+            return execute(
+                    Task.of(item, catalog, REPLAY_LIMITS),
+                    item.inputs().time(),
+                    _ -> answers.hasNext() ? answers.next() : null,
+                    REPLAY_LIMITS);
+        } catch (Refusal e) {
+            return null;
+        }
+    }
+
+    /** Applies an item that runs no service code. */
+    public void apply(Item item) {
+        items.add(item);
+        switch (item) {
+            case Item.Update _ -> throw new IllegalArgumentException("an update is committed with its run");
+            case Item.RaiseIds raise -> ids = Math.max(ids, raise.ids());
+            case Item.Adopt adopt -> {
+                receipts.adopt(adopt.shard(), adopt.bundle());
+                addedBytes += adopt.bundle().length;
+            }
+            case Item.Enter enter -> regime = enter.regime();
+            case Item.Place place -> {
+                List<Release> releases =
+                        Deployment.of(draft.get(Deployment.key())).releases();
+                draft.put(Deployment.key(), new Deployment(releases, place.homes()).toBytes());
+                regime = new Regime(regime.version(), regime.epoch() + 1);
+                Item.write(place, shown);
+            }
+            case Item.Disown disown -> receipts.disown(disown.key());
+            case Item.Prune prune -> prune.channel().prune(draft, prune.upTo());
+            case Item.Install install -> {
+                Jars.store(draft, install.release(), install.jar());
+                Item.write(new Item.Install(install.release(), new byte[0]), shown);
+            }
+            case Item.Retire retire -> PastReleases.retireFor(draft, retire.next());
+            case Item.Grace grace -> {
+                new Leap(previous.stamp(), runningMicros + grace.micros()).store(draft);
+                oldestLeap = Leap.oldest(draft);
+            }
+            case Item.Write write -> {
+                if (write.value() == null) {
+                    draft.delete(write.key());
+                } else {
+                    draft.put(write.key(), write.value());
+                }
+            }
+            case Item.Leave leave -> leave.leftovers().store(draft);
+            case Item.Purge purge -> {
+                for (Entry row : StateKeys.ofTable(draft, purge.prefix(), purge.rows())) {
+                    draft.delete(row.key());
+                }
+            }
+            case Item.Activate activate -> {
+                draft.put(
+                        Deployment.key(),
+                        Deployment.of(draft.get(Deployment.key()))
+                                .with(activate.release())
+                                .toBytes());
+            }
+        }
+    }
+
+    /** Applies an update, given its last run, or null if it failed without one. */
+    public Effect commit(Item.Update item, @Nullable Execution execution) {
+        Result result = item.inputs().failure();
+        List<Effect.Sent> sent = new ArrayList<>();
+        if (result == null && execution != null && execution.result() instanceof Result.Value value) {
+            result = value;
+            take(execution.transaction(), sent);
+        } else if (result == null) {
+            // Only in a log of format 1. The digest will differ from the leader's, and this replica will rebuild.
+            result = new Failure(Code.SERVICE_ERROR, "the update did not run as it did on the leader");
+        }
+        switch (item) {
+            case Item.Call call
+            when opening.format() == 1 ->
+                receipts.count(OldReceipts.store(
+                        draft, receiptOf(call, result), call.shard(), call.identity(), runningMicros, updates));
+            case Item.Call call -> receipts.add(call.shard(), call.identity(), receiptOf(call, result));
+            case Item.Delivery delivery -> acknowledge(delivery.message(), result, sent);
+        }
+        items.add(item);
+        checks = updates < checks.length ? checks : Arrays.copyOf(checks, 2 * updates);
+        checks[updates++] = execution == null ? 0 : execution.check();
+        Effect effect = new Effect(result, sent);
+        effect.write(effects);
+        Item.write(item.with(item.inputs().shown()), shown);
+        effect.write(shown);
+        return effect;
+    }
+
+    public Receipt receiptOf(Item.Call call, Result result) {
+        Identity.Key key = call.identity() instanceof Identity.Key given ? given : new Identity.Key("", 0, 0);
+        return new Receipt(
+                key.typed(),
+                key.understood(),
+                settings.group(),
+                height(),
+                stamp,
+                call.inputs().reads(),
+                result);
+    }
+
+    /** Ends the block. */
+    public Finished finish() {
+        Tally tally = close(opening.wallMicros());
+        var overlay = (Overlay) draft;
+        Changes changes = overlay.changes(key -> !StateKeys.isInternal(key));
+        Changes internal = overlay.changes(StateKeys::isInternal);
+        AppliedBlock.Outcome outcome = new AppliedBlock.Application(base, List.of(changes, internal)).run(roomy);
+        byte[] log = shown.toBytes();
+        var header = new Header(
+                Header.FORMAT,
+                height(),
+                term,
+                stamp,
+                regime,
+                tally,
+                previous.digest(),
+                Block.effectsHash(log, internal),
+                changes.hash(),
+                outcome.state().rootHash());
+        return new Finished(new Block(header, log, internal, changes), outcome);
+    }
+
+    /** Ends a block of format 1, whose log entry is {@code payload}. */
+    Finished finishOld(byte[] payload) {
+        Tally tally = close(payload.length == 0 ? previous.header().tally().wallMicros() : opening.wallMicros());
+        var tree = (Draft) draft;
+        var outcome = new AppliedBlock.Outcome(tree.commit(), tree.copiedBytes());
+        MessageDigest contents = Sha256.create();
+        contents.update(new Encoder().varint(payload.length).toBytes());
+        contents.update(payload);
+        Header header = Header.ofCommands(
+                height(),
+                term,
+                stamp,
+                tally,
+                previous.digest(),
+                contents.digest(effects.toBytes()),
+                outcome.state().rootHash());
+        return new Finished(new Block(header, shown.toBytes(), Changes.NONE, Changes.NONE), outcome);
+    }
+
+    /** A block that has run, and the state that it left. */
+    public record Finished(Block block, AppliedBlock.Outcome outcome, AppliedBlock applied) {
+        public Finished(Block block, AppliedBlock.Outcome outcome) {
+            this(block, outcome, AppliedBlock.of(block.header(), block.changes(), block.internal(), outcome));
+        }
+    }
+
+    private Tally close(long wallMicros) {
+        if (hasOldReceipts) {
+            receipts.count(-OldReceipts.forget(draft, expiredUpTo(), runningMicros - opening.keyLifeMicros()));
+        }
+        if (opening.format() > 1) {
+            receipts.sweep(previous.header().tally().runningMicros(), expiredUpTo(), opening.keyLifeMicros());
+            receipts.storeGathered();
+        }
+        if (oldestLeap != null && oldestLeap.untilRunningMicros() <= runningMicros) {
+            oldestLeap.forget(draft);
+        }
+        return new Tally(wallMicros, runningMicros, receipts.keyBytes(), ids);
+    }
+
+    private final class RecordedRows implements WritableRows {
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return draft.get(key);
+        }
+
+        @Override
+        public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes, boolean backward) {
+            return draft.scan(from, to, limit, maxBytes, backward);
+        }
+
+        @Override
+        public void put(byte[] key, byte[] value) {
+            addedBytes += key.length + value.length;
+            apply(new Item.Write(key, value));
+        }
+
+        @Override
+        public void delete(byte[] key) {
+            apply(new Item.Write(key, null));
+        }
+    }
+
+    private void take(Transaction transaction, List<Effect.Sent> sent) {
+        transaction.applyTo(draft);
+        transaction.postings().forEach(posting -> post(posting, sent));
+
+        addedBytes += transaction.addedBytes();
+        ids = transaction.ids();
+    }
+
+    private void acknowledge(Message message, Result result, List<Effect.Sent> sent) {
+        message.channel().markReceived(draft, message.sequence());
+        Letter answer =
+                message.letter().answer(catalog.serviceNameOf(message.channel().to()), result);
+        if (answer != null) {
+            post(new Transaction.Posting(message.channel().reversed(), message.fromGroup(), answer), sent);
+        }
+    }
+
+    private void post(Transaction.Posting posting, List<Effect.Sent> sent) {
+        long sequence = posting.channel().post(draft, posting.letter(), posting.group(), settings.group(), stamp);
+        sent.add(new Effect.Sent(posting.channel(), sequence, posting.letter().method()));
+    }
+}

@@ -1,0 +1,157 @@
+package dev.stillframe.core.updates.block;
+
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Snapshot;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the bundle that holds a receipt. It is no part of the replicated state, and only gives hints: it knows every receipt of
+ * the state that it is asked about, and perhaps others. So nothing need be taken back when a block is discarded. It belongs to
+ * the service worker.
+ */
+public final class ReceiptIndex {
+    /** A shelf's index is in this many parts, so that making one again takes a millisecond and no huge array. */
+    private static final int PARTS = 1024;
+
+    private static final long PAGE_BYTES = 1 << 20;
+
+    /**
+     * A state that the index is to know.
+     *
+     * @param certifiedHeight up to here, its history can never change
+     * @param branch the same object for two views only if the later one's history includes the earlier's
+     */
+    public record View(Snapshot state, long height, long certifiedHeight, Object branch) {}
+
+    private static final class OfShelf {
+        final @Nullable HeightTable[] parts = new HeightTable[PARTS];
+
+        @Nullable
+        Object branch;
+
+        long indexedHeight;
+
+        /** What is still indexed on another branch. */
+        long certainHeight;
+
+        /** The oldest height of the shelf at some certified height, or 0 until that is known. */
+        long oldestHeight;
+
+        int tidied;
+    }
+
+    private final Map<Shelf, OfShelf> shelves = new HashMap<>();
+    private volatile long bytes;
+
+    /** Any thread may ask. It is as of the last {@link #keepUp}. */
+    public long bytes() {
+        return bytes;
+    }
+
+    @Nullable
+    Receipt find(View view, Shelf shelf, ReceiptId id) {
+        OfShelf index = shelves.computeIfAbsent(shelf, _ -> new OfShelf());
+        catchUp(view, shelf, index, Long.MAX_VALUE);
+        HeightTable part = index.parts[partOf(id.high())];
+        return part == null
+                ? null
+                : part.search(hashOf(id.high()), low -> {
+                    for (Entry row : shelf.at(view.state(), view.height() + (low - (int) view.height()))) {
+                        Receipt receipt = Bundle.find(row.value(), shelf.keyed(), id);
+                        if (receipt != null) {
+                            return receipt;
+                        }
+                    }
+                    return null;
+                });
+    }
+
+    /**
+     * Indexes about so many bytes of bundles, so that a follower is ready to lead, and lets go of what has expired. So the view
+     * must be of a certified height. Returns whether it has indexed all.
+     */
+    public boolean keepUp(View view, long mostBytes) {
+        List<Shelf> present = Shelf.all(view.state());
+        shelves.keySet().retainAll(Set.copyOf(present));
+        long leftBytes = mostBytes;
+        long total = 0;
+        for (Shelf shelf : present) {
+            OfShelf index = shelves.computeIfAbsent(shelf, _ -> new OfShelf());
+            noteOldest(view, shelf, index);
+            leftBytes = catchUp(view, shelf, index, leftBytes);
+            total += tidy(index);
+        }
+        bytes = total;
+        return leftBytes > 0;
+    }
+
+    private static void noteOldest(View view, Shelf shelf, OfShelf index) {
+        index.oldestHeight =
+                Shelf.heightOf(shelf.from(view.state(), 0, 1, 0).getFirst().key());
+    }
+
+    /** Returns what is left of {@code mostBytes}. */
+    private static long catchUp(View view, Shelf shelf, OfShelf index, long mostBytes) {
+        if (index.branch != view.branch()) {
+            index.branch = view.branch();
+            index.indexedHeight = index.certainHeight;
+        }
+        long leftBytes = mostBytes;
+        while (index.indexedHeight < view.height() && leftBytes > 0) {
+            List<Entry> rows = shelf.from(view.state(), index.indexedHeight + 1, Integer.MAX_VALUE, PAGE_BYTES);
+            rows.forEach(row -> add(index, row));
+            long read = Range.bytesOf(rows);
+            leftBytes -= read;
+            index.indexedHeight = read <= PAGE_BYTES
+                    ? view.height()
+                    : Shelf.heightOf(rows.getLast().key());
+            if (read > PAGE_BYTES) {
+                // The page may have ended among the bundles of one height.
+                shelf.at(view.state(), index.indexedHeight).forEach(row -> add(index, row));
+            }
+        }
+        index.certainHeight = Math.max(index.certainHeight, Math.min(index.indexedHeight, view.certifiedHeight()));
+        return leftBytes;
+    }
+
+    private static void add(OfShelf index, Entry row) {
+        long height = Shelf.heightOf(row.key());
+        // Until the oldest is known, nothing is dropped.
+        int oldest = (int) (index.oldestHeight != 0 ? index.oldestHeight : height - (1 << 30));
+        Bundle.forEachId(row.value(), high -> {
+            HeightTable part = index.parts[partOf(high)];
+            if (part == null) {
+                part = new HeightTable();
+                index.parts[partOf(high)] = part;
+            }
+            part.add(hashOf(high), (int) height, oldest);
+        });
+    }
+
+    /** Makes a few parts again, so that a shelf that has gone quiet shrinks. Returns the bytes of all. */
+    private static long tidy(OfShelf index) {
+        long total = 0;
+        index.tidied = (index.tidied + 1) % (PARTS / 4);
+        for (int i = 0; i < PARTS; i++) {
+            HeightTable part = index.parts[i];
+            if (part != null && i / 4 == index.tidied) {
+                part.rebuild((int) index.oldestHeight);
+            }
+            total += part == null ? Long.BYTES : part.bytes();
+        }
+        return total;
+    }
+
+    private static int partOf(long high) {
+        return (int) (high >>> 54);
+    }
+
+    private static int hashOf(long high) {
+        return (int) (high >>> 22);
+    }
+}

@@ -1,0 +1,111 @@
+package dev.stillframe.core.updates.block;
+
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** What one block does to the receipts: it gathers its own into bundles, and now and then forgets the bundles that have expired. */
+final class Receipts {
+    private static final long SWEEP_MICROS = 1_000_000;
+    private static final int PAGE_ROWS = 16;
+    private static final long PAGE_BYTES = 256 << 10;
+    private static final int MOST_PAGES = 256;
+
+    /** A shelf's receipts of this block. */
+    private static final class Gathered {
+        final SequencedMap<ReceiptId, Receipt> receipts = new LinkedHashMap<>();
+        long expires;
+    }
+
+    private final WritableRows state;
+    private final long height;
+    private final long runningMicros;
+    private final Map<Shelf, Gathered> gathered = new LinkedHashMap<>();
+    private int bundles;
+    private long keyBytes;
+
+    Receipts(WritableRows state, long height, long runningMicros, long keyBytes) {
+        this.state = state;
+        this.height = height;
+        this.runningMicros = runningMicros;
+        this.keyBytes = keyBytes;
+    }
+
+    /** What the idempotency keys take, without those that are still being gathered. */
+    long keyBytes() {
+        return keyBytes;
+    }
+
+    void count(long moreKeyBytes) {
+        keyBytes += moreKeyBytes;
+    }
+
+    void add(String shard, Identity identity, Receipt receipt) {
+        Gathered own = gathered.computeIfAbsent(Shelf.of(shard, identity), _ -> new Gathered());
+        own.receipts.put(ReceiptId.of(identity), receipt);
+        if (identity instanceof Identity.Attempt attempt) {
+            own.expires = Math.max(own.expires, attempt.expires());
+        }
+    }
+
+    @Nullable
+    Receipt findGathered(Shelf shelf, ReceiptId id) {
+        Gathered own = gathered.get(shelf);
+        return own == null ? null : own.receipts.get(id);
+    }
+
+    /** Stores a bundle of idempotency keys that comes from another group. They last their whole time again. */
+    void adopt(String shard, byte[] bundle) {
+        store(new Shelf(shard, true), Bundle.withTime(bundle, runningMicros));
+    }
+
+    void disown(byte[] key) {
+        byte[] bundle = state.get(key);
+        if (bundle != null) {
+            state.delete(key);
+            keyBytes -= Bundle.heapBytes(key, bundle);
+        }
+    }
+
+    void storeGathered() {
+        gathered.forEach((shelf, own) ->
+                store(shelf, Bundle.of(own.receipts, shelf.keyed(), shelf.keyed() ? runningMicros : own.expires)));
+    }
+
+    /** Forgets what has expired, if a sweep has fallen due since the last block. */
+    void sweep(long lastRunningMicros, long attemptsBefore, long keyLifeMicros) {
+        long period = Math.clamp(keyLifeMicros / 4, 1, SWEEP_MICROS);
+        if (lastRunningMicros / period != runningMicros / period) {
+            Shelf.all(state)
+                    .forEach(shelf -> forget(shelf, shelf.keyed() ? runningMicros - keyLifeMicros : attemptsBefore));
+        }
+    }
+
+    private void store(Shelf shelf, byte[] bundle) {
+        byte[] key = shelf.key(height, bundles++);
+        state.put(key, bundle);
+        keyBytes += shelf.keyed() ? Bundle.heapBytes(key, bundle) : 0;
+    }
+
+    private void forget(Shelf shelf, long before) {
+        long from = 0;
+        for (int page = 0; page < MOST_PAGES; page++) {
+            List<Entry> rows = shelf.from(state, from, page == 0 ? 1 : PAGE_ROWS, PAGE_BYTES);
+            if (rows.isEmpty()) {
+                return;
+            }
+            for (Entry row : rows) {
+                if (Bundle.timeOf(row.value()) >= before) {
+                    return;
+                }
+                state.delete(row.key());
+                keyBytes -= shelf.keyed() ? Bundle.heapBytes(row.key(), row.value()) : 0;
+                from = Shelf.heightOf(row.key());
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package dev.stillframe.core.updates.block;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * One shard's receipts of one kind. They lie in {@link Bundle}s, whose keys go on with the height that stored them, so that the
+ * oldest come first.
+ *
+ * @param keyed whether they are of idempotency keys, or else of attempts
+ */
+public record Shelf(String shard, boolean keyed) {
+    static Shelf of(String shard, Identity identity) {
+        return new Shelf(shard, identity instanceof Identity.Key);
+    }
+
+    static List<Shelf> all(Rows state) {
+        List<Shelf> shelves = new ArrayList<>();
+        for (boolean keyed : new boolean[] {true, false}) {
+            StateKeys.firstNames(state, spaceOf(keyed)).forEach(shard -> shelves.add(new Shelf(shard, keyed)));
+        }
+        return shelves;
+    }
+
+    /** What the keys of its rows start with. */
+    public byte[] prefix() {
+        return spaceOf(keyed).key().string(shard).toBytes();
+    }
+
+    /** What to {@linkplain Item.Adopt adopt} for a group's row of idempotency keys, which may be of format 1. */
+    public static byte[] bundleOf(Entry row, int group) {
+        Decoder key = new Decoder(row.key());
+        if (key.u8() == 0 && key.u8() == StateKeys.Space.KEYED_BUNDLES.ordinal()) {
+            return row.value();
+        }
+        key.string();
+        SequencedMap<ReceiptId, Receipt> one = new LinkedHashMap<>();
+        one.put(ReceiptId.of(new Identity.Key(key.string(), 0, 0)), OldReceipts.read(row.value(), group));
+        return Bundle.of(one, true, 0);
+    }
+
+    /** Its first rows from a height on, and about {@code maxBytes} of them. */
+    public List<Entry> from(Rows state, long height, int limit, long maxBytes) {
+        return state.scan(start(height).toBytes(), StateKeys.after(prefix()), limit, maxBytes, false);
+    }
+
+    List<Entry> at(Rows state, long height) {
+        return StateKeys.under(state, start(height).toBytes(), Integer.MAX_VALUE);
+    }
+
+    /** {@code number} tells apart the bundles of one height. */
+    byte[] key(long height, int number) {
+        return start(height).i32(number).toBytes();
+    }
+
+    static long heightOf(byte[] key) {
+        return new Decoder(key, key.length - Integer.BYTES - Long.BYTES, Long.BYTES).i64();
+    }
+
+    private Encoder start(long height) {
+        return spaceOf(keyed).key().string(shard).i64(height);
+    }
+
+    private static StateKeys.Space spaceOf(boolean keyed) {
+        return keyed ? StateKeys.Space.KEYED_BUNDLES : StateKeys.Space.ATTEMPT_BUNDLES;
+    }
+}

@@ -1,0 +1,222 @@
+package dev.stillframe.core.updates.block;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.Letter;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.ledger.Overlay;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.state.Draft;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** One run of an update: what it read, and the writes and messages that take effect together or not at all. */
+public final class Transaction implements WritableRows {
+    /** A letter, and where it goes. */
+    public record Posting(Channel channel, int group, Letter letter) {}
+
+    private static final byte[] DELETED = new byte[0];
+
+    private final Rows state;
+    private final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+    private final List<Range> reads = new ArrayList<>();
+    private final List<Posting> postings = new ArrayList<>();
+    private OptionalLong shardKeyHash = OptionalLong.empty();
+    private int deletes;
+    private long bytes;
+    private long addedBytes;
+    private long loggedBytes;
+    private long rowsTouched;
+    private long writeCount;
+    private long ids;
+
+    Transaction(Rows state, long ids) {
+        this.state = state;
+        this.ids = ids;
+    }
+
+    public List<Range> reads() {
+        return reads;
+    }
+
+    public Set<byte[]> writtenKeys() {
+        return writes.keySet();
+    }
+
+    public boolean writesIn(Range range) {
+        byte[] first = writes.ceilingKey(range.from());
+        return first != null && Arrays.compareUnsigned(first, range.to()) < 0;
+    }
+
+    public List<Posting> postings() {
+        return postings;
+    }
+
+    /** By how many bytes the service's tables would grow. It looks up every row that was written. */
+    public long growth() {
+        long growth = 0;
+        for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
+            byte[] old = state.get(write.getKey());
+            growth += write.getValue() == DELETED ? 0 : write.getKey().length + HeapBytes.of(write.getValue().length);
+            growth -= old == null ? 0 : write.getKey().length + HeapBytes.of(old.length);
+        }
+        return growth;
+    }
+
+    /** The bytes that it has read and written. */
+    public long bytes() {
+        return bytes;
+    }
+
+    /** The bytes of its writes and messages, which is the most that it can add to the state. */
+    public long addedBytes() {
+        return addedBytes;
+    }
+
+    /** About the most that its writes and messages take in the log. */
+    long loggedBytes() {
+        return loggedBytes;
+    }
+
+    /** False in a block of format 1, whose log entry held no writes. */
+    boolean isLogged() {
+        return !(state instanceof Draft);
+    }
+
+    long writeCount() {
+        return writeCount;
+    }
+
+    /** What counts against the limit on allocation. */
+    long allocatedBytes() {
+        return bytes + Range.ROW_OVERHEAD_BYTES * rowsTouched;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        rowsTouched++;
+        byte[] value = writes.get(key);
+        if (value == null) {
+            reads.add(Range.of(key));
+            value = state.get(key);
+        }
+        bytes += key.length + (value == null ? 0 : value.length);
+        return value == DELETED ? null : value;
+    }
+
+    List<Entry> scan(Range range, long maxBytes) {
+        if (range.isEmpty()) {
+            return List.of();
+        }
+        int limit = (int) Math.min(Integer.MAX_VALUE, (long) range.limit() + deletes);
+        List<Entry> stored = state.scan(range.from(), range.to(), limit, maxBytes, range.backward());
+        NavigableMap<byte[], byte[]> own = writes.subMap(range.from(), true, range.to(), false);
+        List<Entry> rows =
+                own.isEmpty() ? stored.subList(0, Math.min(stored.size(), range.limit())) : merge(stored, own, range);
+        bytes += Math.max(Range.bytesOf(stored), Range.bytesOf(rows));
+        rowsTouched += 1 + stored.size();
+        reads.add(range.seenBy(rows));
+        return rows;
+    }
+
+    @Override
+    public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes, boolean backward) {
+        return scan(new Range(from, to, limit, backward), maxBytes);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+        rowsTouched++;
+        writeCount++;
+        addedBytes += key.length + HeapBytes.of(value.length);
+        bytes += key.length + value.length;
+        loggedBytes += key.length + value.length + Range.ROW_OVERHEAD_BYTES;
+        writes.put(key, value);
+    }
+
+    @Override
+    public void delete(byte[] key) {
+        deletes++;
+        put(key, DELETED);
+    }
+
+    void post(Posting posting) {
+        rowsTouched++;
+        writeCount++;
+        addedBytes += posting.letter().bytes();
+        bytes += posting.letter().bytes();
+        loggedBytes += posting.letter().bytes() + Range.ROW_OVERHEAD_BYTES;
+        postings.add(posting);
+    }
+
+    long nextId(int group, Topology topology) {
+        ids = Ids.nextCount(ids, group, topology);
+        return Ids.of(ids, group, topology);
+    }
+
+    long ids() {
+        return ids;
+    }
+
+    void addTo(CRC32C crc) {
+        writes.forEach((key, value) -> {
+            crc.update(key);
+            crc.update(value == DELETED ? 0 : 1);
+            crc.update(value);
+        });
+        postings.forEach(posting -> crc.update(posting.letter().argument()));
+    }
+
+    void keyedBy(OptionalLong hash) {
+        shardKeyHash = hash;
+    }
+
+    void applyTo(WritableRows draft) {
+        writes.forEach((key, value) -> {
+            if (value == DELETED) {
+                draft.delete(key);
+            } else if (draft instanceof Overlay overlay) {
+                overlay.put(key, value, shardKeyHash);
+            } else {
+                draft.put(key, value);
+            }
+        });
+    }
+
+    private List<Entry> merge(List<Entry> stored, NavigableMap<byte[], byte[]> own, Range range) {
+        TreeMap<byte[], byte[]> merged = new TreeMap<>(Arrays::compareUnsigned);
+        stored.forEach(row -> merged.put(row.key(), row.value()));
+        int added = 0;
+        for (Map.Entry<byte[], byte[]> write : (range.backward() ? own.descendingMap() : own).entrySet()) {
+            rowsTouched++;
+            if (write.getValue() == DELETED) {
+                merged.remove(write.getKey());
+            } else {
+                merged.put(write.getKey(), write.getValue());
+                if (++added == range.limit()) {
+                    break;
+                }
+            }
+        }
+        return (range.backward() ? merged.descendingMap() : merged)
+                .entrySet().stream()
+                        .limit(range.limit())
+                        .map(row -> new Entry(row.getKey(), row.getValue()))
+                        .toList();
+    }
+
+    void count(long more) {
+        bytes += more;
+    }
+}

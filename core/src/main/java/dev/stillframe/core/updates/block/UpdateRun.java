@@ -1,0 +1,286 @@
+package dev.stillframe.core.updates.block;
+
+import dev.stillframe.api.Callback;
+import dev.stillframe.api.Caller;
+import dev.stillframe.api.Pending;
+import dev.stillframe.api.Row;
+import dev.stillframe.api.Table;
+import dev.stillframe.api.Update;
+import dev.stillframe.api.UpdateAction;
+import dev.stillframe.api.UpdateMethod;
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.Letter;
+import dev.stillframe.core.across.message.Timer;
+import dev.stillframe.core.app.Allowance;
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.group.run.Callees;
+import dev.stillframe.core.group.run.Run;
+import dev.stillframe.core.group.run.Tables;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.reads.chain.Question;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Json;
+import dev.stillframe.core.runtime.call.Result;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Update} of one run of an update. It changes only its {@link Transaction}. */
+final class UpdateRun extends Run implements Update {
+    /** Its block must cross a link in one batch. The default limit on allocation allows no more either. */
+    private static final long MOST_LOGGED_BYTES = 64 << 20;
+
+    private final Task task;
+    private final Transaction transaction;
+    private final Answers answers;
+    private final long time;
+    private final Topology topology;
+    private final Limits limits;
+    private final long mostAddedBytes;
+    private final long mostJsonBytes;
+    private @Nullable Failure refusal;
+    private boolean unanswered;
+    private long asked;
+
+    UpdateRun(Task task, Transaction transaction, Answers answers, long time, Settings settings, Limits limits) {
+        super(task.invocation().shard(), task.invocation().method());
+        this.task = task;
+        this.transaction = transaction;
+        transaction.keyedBy(task.shardKeyHash());
+        this.answers = answers;
+        this.time = time;
+        this.topology = settings.topology();
+        this.limits = limits;
+        // A replay's limit on values is so high that its own heap has no say.
+        this.mostAddedBytes = Math.max(
+                settings.heapShareBytes(Limit.WRITE_HEAP_PERCENT),
+                2 * (limits.get(Limit.VALUE_BYTES) + StateKeys.MAX_BYTES));
+        // Once it is committed, whichever node took the call must have room for the answer.
+        this.mostJsonBytes = Math.max(Memory.LEAST_ANSWER_BYTES, 2 * limits.get(Limit.VALUE_BYTES));
+    }
+
+    Execution run() {
+        Allowance allowance = Budget.of(limits).allowance();
+        Result result = null;
+        try {
+            Object value = method.run(this, task.invocation().argument(), task.outcome(), allowance);
+            if (value != ServiceMethod.HALTED) {
+                result = new Result.Value(shard.program().metered(allowance, () -> encodeResult(value)));
+            }
+        } catch (Throwable e) {
+            result = failureOf(e);
+        }
+        Allowance.Exceeded exceeded = allowance.exceeded();
+        if (exceeded != null || refusal != null) {
+            result = exceeded != null ? Budget.over(exceeded, limits, path()) : refusal;
+        } else if (unanswered) {
+            result = null;
+        }
+        return new Execution(transaction, result, limits.get(Limit.STEPS) - allowance.steps(), takeLog());
+    }
+
+    @Override
+    public <K, V> Optional<V> get(Table<K, V> table, K key) {
+        TableType type = Tables.own(shard, table);
+        byte[] value = transaction.get(Tables.keyOf(shard, type, key));
+        if (!isWithinLimits()) {
+            return halt();
+        }
+        return cast(Optional.ofNullable(value == null ? null : type.value().fromBytes(value)));
+    }
+
+    @Override
+    protected List<? extends Row<?, ?>> scan(TableType table, Range range) {
+        long maxBytes = limits.get(Limit.ALLOCATION_BYTES);
+        List<Entry> rows = transaction.scan(range.affordable(maxBytes), maxBytes);
+        return isWithinLimits() ? Tables.decode(table, rows) : halt();
+    }
+
+    @Override
+    public <K, V> void put(Table<K, V> table, K key, V value) {
+        TableType type = Tables.own(shard, table);
+        transaction.put(
+                Tables.keyOf(shard, type, key),
+                encode(type.value(), Objects.requireNonNull(value, "a row's value is null: use delete")));
+        haltIfRefused();
+    }
+
+    @Override
+    public <K, V> void delete(Table<K, V> table, K key) {
+        transaction.delete(Tables.keyOf(shard, Tables.own(shard, table), key));
+        haltIfRefused();
+    }
+
+    @Override
+    public <A> void send(UpdateAction<A> handler, A argument) {
+        ServiceMethod target = ServiceMethod.of(handler);
+        post(Callees.byKey(shard, target, argument), target, argument, null, new byte[0]);
+    }
+
+    @Override
+    public <A, R, C> void send(UpdateMethod<A, R> handler, A argument, Callback<C, R> callback, C context) {
+        ServiceMethod target = ServiceMethod.of(handler);
+        ServiceMethod back = ServiceMethod.of(callback);
+        if (back.service() != shard.service()) {
+            throw new IllegalArgumentException("a callback must be a method of the sender, "
+                    + shard.service().name());
+        }
+        post(Callees.byKey(shard, target, argument), target, argument, back.name(), encode(back.argument(), context));
+    }
+
+    @Override
+    public <A> void sendToShard(int index, UpdateAction<A> handler, A argument) {
+        ServiceMethod target = ServiceMethod.of(handler);
+        post(Callees.byIndex(shard, target, index, argument), target, argument, null, new byte[0]);
+    }
+
+    @Override
+    public <A> long sendAt(Instant when, UpdateAction<A> handler, A argument) {
+        ServiceMethod target = ServiceMethod.of(handler);
+        Shard to = Callees.byKey(shard, target, argument);
+        long id = newId();
+        Letter letter = letterOf(target, argument, null, new byte[0]);
+        new Timer(new Channel(shard.name(), to.name()), id, Timer.microsOf(when), to.group(), letter)
+                .store(transaction);
+        haltIfRefused();
+        return id;
+    }
+
+    @Override
+    public boolean cancel(long timer) {
+        boolean waiting = Timer.cancel(transaction, shard.name(), timer);
+        haltIfRefused();
+        return waiting;
+    }
+
+    @Override
+    public long newId() {
+        return transaction.nextId(shard.group(), topology);
+    }
+
+    @Override
+    public Instant now() {
+        return instantOf(time);
+    }
+
+    @Override
+    public Caller caller() {
+        return task.caller();
+    }
+
+    @Override
+    public String path() {
+        return shard.name() + "." + method.name();
+    }
+
+    @Override
+    protected Pending<?> start(Shard callee, ServiceMethod read, @Nullable Object argument) {
+        Question question = new Question(callee.name(), read.name(), encode(read.argument(), argument), callee.count());
+        if (++asked > limits.get(Limit.SUB_READS)) {
+            refusal = Budget.over(Limit.SUB_READS, limits, path());
+        }
+        transaction.count(question.argument().length);
+        haltIfRefused();
+        Result answer = refusal == null ? answers.to(question) : null;
+        unanswered |= answer == null;
+        return () -> switch (answer) {
+            case null -> halt();
+            case Failure failure -> throw raise(failure);
+            case Result.Value value -> cast(read.result().fromBytes(value.bytes()));
+        };
+    }
+
+    @Override
+    protected Pending<?> join(List<Pending<?>> calls) {
+        boolean incomplete = unanswered;
+        return () -> {
+            // Answers that are missing from before this list would halt the run sooner or later anyway.
+            if (incomplete) {
+                return halt();
+            }
+            List<Object> values = new ArrayList<>(calls.size());
+            calls.forEach(call -> values.add(call.get()));
+            return Collections.unmodifiableList(values);
+        };
+    }
+
+    private void post(
+            Shard to, ServiceMethod handler, @Nullable Object argument, @Nullable String callback, byte[] context) {
+        Letter letter = letterOf(handler, argument, callback, context);
+        transaction.post(new Transaction.Posting(new Channel(shard.name(), to.name()), to.group(), letter));
+        haltIfRefused();
+    }
+
+    private Letter letterOf(
+            ServiceMethod handler, @Nullable Object argument, @Nullable String callback, byte[] context) {
+        return new Letter(
+                shard.service().name(), handler.name(), encode(handler.argument(), argument), callback, context, null);
+    }
+
+    private byte[] encodeResult(@Nullable Object value) {
+        byte[] bytes = encode(method.result(), value);
+        if (!task.forClient() || refusal != null) {
+            return bytes;
+        }
+        byte[] json = method.result().toJsonWithin(value, mostJsonBytes);
+        if (json == null) {
+            refusal = Json.tooLong(path(), mostJsonBytes);
+            return bytes;
+        }
+        return json;
+    }
+
+    private byte[] encode(Codec codec, @Nullable Object value) {
+        long limit = limits.get(Limit.VALUE_BYTES);
+        byte[] bytes = codec.weigh(value) == Codec.SATURATED ? null : codec.toBytes(value);
+        if (bytes == null || bytes.length > limit) {
+            refusal = Budget.over(Limit.VALUE_BYTES, limits, path());
+            return new byte[0];
+        }
+        return bytes;
+    }
+
+    private boolean isWithinLimits() {
+        Limit passed = refusal == null ? passedLimit() : null;
+        if (passed != null) {
+            refusal = Budget.over(passed, limits, path());
+        } else if (refusal == null && transaction.isLogged() && transaction.loggedBytes() > MOST_LOGGED_BYTES) {
+            refusal = new Failure(
+                    Code.OVER_BUDGET,
+                    path() + " writes more than the " + (MOST_LOGGED_BYTES >> 20) + " MiB that one update may");
+        }
+        return refusal == null;
+    }
+
+    private @Nullable Limit passedLimit() {
+        if (transaction.allocatedBytes() > limits.get(Limit.ALLOCATION_BYTES)) {
+            return Limit.ALLOCATION_BYTES;
+        }
+        if (transaction.writeCount() > limits.get(Limit.WRITES)) {
+            return Limit.WRITES;
+        }
+        return transaction.addedBytes() > mostAddedBytes ? Limit.WRITE_HEAP_PERCENT : null;
+    }
+
+    private void haltIfRefused() {
+        if (!isWithinLimits()) {
+            shard.program().halt();
+        }
+    }
+}

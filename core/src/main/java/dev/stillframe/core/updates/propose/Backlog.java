@@ -1,0 +1,54 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.Settings;
+
+/** The bytes that a leader's waiting jobs hold. Each sender bounds its own, but a leader has many senders. */
+final class Backlog {
+    private static final int HEAP_PERCENT = 5;
+    private static final long LEAST_SHARE_BYTES = 4 << 20;
+
+    /** The number of jobs bounds these well enough, and large ones must not crowd them out. */
+    private static final long SMALL_BYTES = 4 << 10;
+
+    private static final long FEW_BYTES = 512 << 10;
+
+    private final long shareBytes;
+    private final Memory memory;
+    private long bytes;
+    private boolean closed;
+
+    Backlog(Settings settings, Memory memory) {
+        this.memory = memory;
+        this.shareBytes = Math.max(LEAST_SHARE_BYTES, settings.heapBytes() / 100 * HEAP_PERCENT);
+    }
+
+    /**
+     * Whether a job may grow to this size. The last may overshoot, so that no size is refused for good. A job that is
+     * nearly alone needs no room, or the calls that wait for this leader could keep it from ever running one.
+     */
+    boolean hasRoom(long jobBytes, long moreBytes) {
+        long othersBytes = bytes - jobBytes;
+        return jobBytes + moreBytes <= SMALL_BYTES
+                || (othersBytes < shareBytes
+                        && (memory.hasRoom(moreBytes) || (othersBytes < FEW_BYTES && !memory.isPinnedFull())));
+    }
+
+    void add(long moreBytes) {
+        recount(bytes + moreBytes);
+    }
+
+    /** Takes a fresh count, made as a block is cut, so that no job has to give anything back. */
+    void recount(long jobsBytes) {
+        bytes = jobsBytes;
+        if (!closed) {
+            memory.holds(Memory.Holder.JOBS, bytes);
+        }
+    }
+
+    /** Gives back its room for good, though answers may still arrive for jobs that were dropped. */
+    void close() {
+        recount(0);
+        closed = true;
+    }
+}

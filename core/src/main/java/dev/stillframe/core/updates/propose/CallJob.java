@@ -1,0 +1,213 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.across.reshard.Reshard;
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.work.Subject;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.call.Result;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.Identity;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.Receipt;
+import dev.stillframe.core.updates.block.Task;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.core.updates.submit.Parsed;
+import dev.stillframe.core.updates.submit.Settled;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A client's update, from its arrival at the leader until it is in a block or refused. */
+final class CallJob implements Job {
+    private final Leading leading;
+    private final Node node;
+    private final Ticket ticket;
+    private final boolean mayHaveRun;
+    private Request request;
+    private Trial trial;
+
+    /** That of its service when it last found its shard. */
+    private long generation;
+
+    private @Nullable Parsed parsed;
+
+    CallJob(Leading leading, Ticket ticket, Command.Call call) {
+        this.leading = leading;
+        this.node = leading.node();
+        this.ticket = ticket;
+        this.request = call.request();
+        this.parsed = call.parsed();
+        this.mayHaveRun = leading.replies().mayHaveRun(ticket);
+        long sealed =
+                Math.max(leading.ledger().certified().stamp(), leading.seals().of(node.group()));
+        this.trial = new Trial(leading, ticket.forward().after(), ticket.deadlineAt(), sealed);
+    }
+
+    @Override
+    public boolean runsServiceCode() {
+        return true;
+    }
+
+    @Override
+    public long frame() {
+        return trial.frame();
+    }
+
+    @Override
+    public long heldBytes() {
+        return HeapBytes.of(request.argument().length) + trial.heldBytes();
+    }
+
+    @Override
+    public boolean attempt(Cut cut) {
+        try {
+            return advance(cut);
+        } catch (Refusal e) {
+            cut.refuse(ticket, e.failure());
+            return true;
+        }
+    }
+
+    private boolean advance(Cut cut) throws Refusal {
+        // The receipt comes first. Until it is known to be missing, a refusal could deny what an earlier copy did.
+        String key = request.idempotencyKey();
+        Receipt receipt = findReceipt(cut);
+        if (receipt == null && isFromBeforeResharding(cut)) {
+            if (!readdress(cut)) {
+                return false;
+            }
+            receipt = findReceipt(cut);
+        }
+        if (receipt != null) {
+            return replay(cut, receipt);
+        }
+        if (key == null && ticket.attempt().expires() <= cut.run().expiredUpTo() && mayHaveRun) {
+            throw new Refusal(Replies.expired());
+        }
+        int home = cut.run().catalog().groupOf(request.service(), node.group());
+        if (home != node.group()) {
+            cut.whenLogged(() -> leading.replies().sendOn(ticket, home));
+            return true;
+        }
+        if (ticket.deadlineAt() <= node.now()) {
+            throw late();
+        }
+        if (Move.isPaused(cut.run().state(), request.service())) {
+            return false;
+        }
+        Reshard reshard = cut.reshard();
+        if (reshard != null && reshard.holds(request.service())) {
+            return false;
+        }
+        if (key != null) {
+            Room.checkKeys(node.settings(), cut);
+        }
+        Parsed call = parse(cut);
+        if (call == null) {
+            return false;
+        }
+        Trial.Ready ready = trial.attempt(cut, makerOf(call));
+
+        if (ready == null || cut.holdsMessagesOf(ready.execution())) {
+            return false;
+        }
+        Room.check(leading, cut, ready, Room.Sender.CLIENT);
+        Identity identity = key == null ? ticket.attempt() : new Identity.Key(key, call.typed(), call.understood());
+        var item = new Item.Call(
+                request.service(), request.method(), call.argument(), request.caller(), identity, ready.inputs());
+        reply(cut, cut.run().receiptOf(item, cut.add(item, ready.execution()).result()));
+        return true;
+    }
+
+    private boolean isFromBeforeResharding(Cut cut) {
+        Shard first = cut.run().catalog().reshardedAs(request.service());
+        return first != null
+                && cut.run().catalog().homes().generationOf(first.service().name()) != generation;
+    }
+
+    /** Finds its shard by its key, since the node that sent it may have known other shards. Returns false if it must wait. */
+    private boolean readdress(Cut cut) throws Refusal {
+        Catalog catalog = cut.run().catalog();
+        ServiceType service =
+                Objects.requireNonNull(catalog.reshardedAs(request.service())).service();
+        ServiceMethod method = service.method(request.method());
+        boolean current = parsed != null && catalog.isShard(parsed.shard()) && parsed.holdsFor(catalog);
+        if (!current && method != null && method.hasShardKey()) {
+            Request byKey = request.to(service.name());
+            Subject subject = Parsed.subjectOf(byKey);
+            if (!cut.admits(subject)) {
+                return false;
+            }
+            parsed = cut.guarded(subject, () -> Parsed.of(byKey, catalog, node.limits(), node.group()));
+            request = request.to(parsed.shard());
+        }
+        generation = catalog.homes().generationOf(service.name());
+        // What an earlier try read lay in other tables.
+        trial = new Trial(leading, ticket.forward().after(), ticket.deadlineAt());
+        return true;
+    }
+
+    private @Nullable Receipt findReceipt(Cut cut) {
+        String key = request.idempotencyKey();
+        return cut.findReceipt(request.service(), key == null ? ticket.attempt() : new Identity.Key(key, 0, 0));
+    }
+
+    private Task.Maker makerOf(Parsed call) {
+        return Task.makerOf(new Subject(request.service(), request.method(), call.argument()), request.caller());
+    }
+
+    private boolean replay(Cut cut, Receipt receipt) throws Refusal {
+        // An upgrade may change how one text is understood, and a client may type one value in several ways.
+        if (request.idempotencyKey() != null && !receipt.wasTypedAs(Parsed.typedHash(request))) {
+            Parsed call = parse(cut);
+            if (call == null) {
+                return false;
+            }
+            if (!receipt.wasUnderstoodAs(call.understood())) {
+                throw new Refusal(
+                        Code.BAD_REQUEST, "this idempotency key was used for another call of " + request.service());
+            }
+        }
+        reply(cut, receipt);
+        return true;
+    }
+
+    private Refusal late() {
+        String call = request.service() + "." + request.method();
+        return trial.hasConflicted()
+                ? new Refusal(Code.CONFLICT, "what " + call + " read kept changing until its deadline")
+                : new Refusal(Code.DEADLINE, call + " could not be committed by its deadline");
+    }
+
+    /** The call as this block's code understands it, or null if it must wait. */
+    private @Nullable Parsed parse(Cut cut) throws Refusal {
+        Catalog catalog = cut.run().catalog();
+        if (parsed == null || !parsed.holdsFor(catalog)) {
+            Subject subject = Parsed.subjectOf(request);
+            if (!cut.admits(subject)) {
+                return null;
+            }
+            parsed = cut.guarded(subject, () -> Parsed.of(request, catalog, node.limits(), node.group()));
+        }
+        return parsed;
+    }
+
+    private void reply(Cut cut, Receipt receipt) {
+        Response response = switch (receipt.result()) {
+            case Failure thrown -> thrown;
+            case Result.Value value -> new Answer(value.bytes());
+        };
+        var place = new Settled.Place(receipt.group(), receipt.height(), receipt.reads());
+        cut.wantSeal(receipt.stamp());
+        cut.whenLogged(() -> leading.replies().hold(ticket, receipt.stamp(), response, place));
+    }
+}

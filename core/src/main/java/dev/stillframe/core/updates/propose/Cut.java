@@ -1,0 +1,311 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.across.reshard.Reshard;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.run.Logged;
+import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.group.work.Guard;
+import dev.stillframe.core.group.work.Subject;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.Block;
+import dev.stillframe.core.updates.block.BlockRun;
+import dev.stillframe.core.updates.block.Commands;
+import dev.stillframe.core.updates.block.Effect;
+import dev.stillframe.core.updates.block.Execution;
+import dev.stillframe.core.updates.block.Identity;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.ReadFrame;
+import dev.stillframe.core.updates.block.Receipt;
+import dev.stillframe.core.updates.block.ReceiptIndex;
+import dev.stillframe.core.updates.block.Transaction;
+import dev.stillframe.core.updates.reproduce.Proposal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The block that a leader is filling, and all that is to follow from it. It is made on the replica's thread. */
+final class Cut {
+    private static final int FULL_BYTES = 1 << 20;
+    private static final long FULL_STEPS = 4_000_000;
+    private static final long FULL_ADDED_BYTES = 1 << 20;
+    private static final int FULL_UPDATES = 2000;
+
+    /** Steps say little of a cold or starved JVM, and every group waits for this one's seals. */
+    private static final long FULL_MICROS = 15_000;
+
+    /**
+     * What an update that keeps losing has read. Younger updates that would change it wait.
+     *
+     * @param awaited the groups that its reads may be waiting for
+     */
+    record Claim(List<Range> reads, long frame, BitSet awaited) {}
+
+    /** A finished block. {@code proposal} is null if there is nothing to reproduce, or nobody to do it. */
+    record Product(
+            BlockRun.Finished finished,
+            byte[] payload,
+            @Nullable Proposal proposal) {}
+
+    private final Leading leading;
+    private final Node node;
+    private final BlockRun run;
+    private final long previousStamp;
+
+    private final ReceiptIndex.View receipts;
+    private final long[] seals;
+    private final List<Claim> claims = new ArrayList<>();
+    private final List<Runnable> afterRun = new ArrayList<>();
+    private final List<Runnable> whenLogged = new ArrayList<>();
+    private final List<Runnable> whenDiscarded = new ArrayList<>();
+    private Guard guard = new Guard();
+    private long fullAt;
+    private long steps;
+    private int updates;
+    private long wantedSeal;
+    private boolean wanted;
+    private boolean closed;
+    private boolean reshardKnown;
+    private @Nullable Reshard reshard;
+    private @Nullable Product product;
+
+    /** {@code branch} is as in {@link ReceiptIndex.View}. */
+    Cut(Leading leading, AppliedBlock previous, Object branch, long stamp, Catalog catalog) {
+        this.leading = leading;
+        this.node = leading.node();
+        this.previousStamp = previous.stamp();
+
+        this.receipts = new ReceiptIndex.View(
+                previous.state(),
+                previous.height(),
+                leading.ledger().certified().height(),
+                branch);
+        this.seals = new long[node.topology().groups()];
+        Arrays.setAll(seals, leading.seals()::of);
+        this.fullAt = node.host().monotonicMicros() + FULL_MICROS;
+        // A stamp is rounded down to its tick, which each restart by the wall clock would otherwise lose.
+        long wallMicros = node.host().wallMicros() - (node.clock().now() - stamp);
+        var opening =
+                new Commands(Header.FORMAT, stamp, wallMicros, node.limits().micros(Limit.IDEMPOTENCY_MS), List.of());
+        this.run = new BlockRun(node.settings(), previous, leading.term(), opening, catalog);
+        if (run.hasLeapt()) {
+            add(new Item.Grace(longestAttemptMicros(node.limits())));
+        }
+    }
+
+    BlockRun run() {
+        return run;
+    }
+
+    /** The state so far, for changing the platform's own rows. */
+    WritableRows writes() {
+        return run.state();
+    }
+
+    long stamp() {
+        return run.stamp();
+    }
+
+    long previousStamp() {
+        return previousStamp;
+    }
+
+    /** The newest stamp that a group was known to have sealed when this cut began. */
+    long sealOf(int group) {
+        return group < seals.length ? seals[group] : 0;
+    }
+
+    /** Begins, or goes on with, the part that runs on the service worker. */
+    void runUnder(Guard given) {
+        guard = given;
+        fullAt = node.host().monotonicMicros() + FULL_MICROS;
+    }
+
+    /** Runs service code. */
+    <T> T guarded(Subject subject, Guard.Work<T> work) throws Refusal {
+        return guard.run(subject, run.catalog(), work);
+    }
+
+    /**
+     * Whether a call may run now.
+     *
+     * @throws Refusal if it is in quarantine
+     */
+    boolean admits(Subject subject) throws Refusal {
+        return leading.quarantine().check(subject, run.catalog());
+    }
+
+    /** For a job that runs on the service worker. */
+    @Nullable
+    Receipt findReceipt(String shard, Identity identity) {
+        return run.findReceipt(leading.receipts(), receipts, shard, identity);
+    }
+
+    /** Counts a run, whether or not it takes effect. */
+    void count(Execution execution) {
+        steps += execution.steps();
+    }
+
+    boolean isFull() {
+        return closed
+                || node.host().monotonicMicros() >= fullAt
+                || updates >= FULL_UPDATES
+                || run.shownBytes() >= FULL_BYTES
+                || steps >= FULL_STEPS
+                || run.addedBytes() >= FULL_ADDED_BYTES;
+    }
+
+    /** The resharding under way, if any. It is for updates, which come after all that can change it. */
+    @Nullable
+    Reshard reshard() {
+        if (!reshardKnown) {
+            reshardKnown = true;
+            reshard = Reshard.of(run.state());
+        }
+        return reshard;
+    }
+
+    /** Whether an update must wait, since it sends to a service that is being resharded. */
+    boolean holdsMessagesOf(Execution execution) {
+        Reshard held = reshard();
+        return held != null
+                && execution.transaction().postings().stream()
+                        .anyMatch(posting -> held.holds(posting.channel().to()));
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Says that somebody waits for this block. */
+    void want() {
+        wanted = true;
+    }
+
+    /** Says that somebody waits for every group to seal a frame. */
+    void wantSeal(long frame) {
+        wantedSeal = Math.max(wantedSeal, frame);
+    }
+
+    boolean isWanted() {
+        return wanted || wantedSeal > previousStamp;
+    }
+
+    void add(Item item) {
+        run.apply(item);
+        closed |= item instanceof Item.Activate || item instanceof Item.Place;
+    }
+
+    /** Adds an update, given its last run, or null if it failed without one. */
+    Effect add(Item.Update item, @Nullable Execution execution) {
+        updates++;
+        want();
+        if (execution != null && item.inputs().failure() == null) {
+            ReadFrame reads = item.inputs().reads();
+            leading.recentWrites()
+                    .add(
+                            execution.transaction().writtenKeys(),
+                            stamp(),
+                            reads == null ? RecentWrites.NO_FRAME : reads.frame());
+        }
+        if (execution != null) {
+            show(execution.logged());
+        }
+        Effect effect = run.commit(item, execution);
+        String shard = item.subject().shard();
+        whenLogged(() -> node.counters().updated(shard));
+        effect.sent().forEach(sent -> whenLogged(() -> leading.courier().posted(sent.channel(), sent.sequence())));
+        return effect;
+    }
+
+    /** Writes the lines of an update's last run. */
+    void show(Logged lines) {
+        if (!lines.lines().isEmpty()) {
+            whenLogged(() -> lines.writeTo(node.host().serviceLog()));
+        }
+    }
+
+    /** Replies once this block is in the log and every group has sealed it. */
+    void reply(Ticket ticket, Response response) {
+        want();
+        whenLogged(() -> leading.replies().hold(ticket, stamp(), response, null));
+    }
+
+    void refuse(Ticket ticket, Failure failure) {
+        whenLogged(() -> leading.replies().refuse(ticket, failure));
+    }
+
+    /** Does something on the replica's thread as soon as the jobs have been attempted. It may use the jobs. */
+    void afterRun(Runnable action) {
+        afterRun.add(action);
+    }
+
+    /** Does something on the replica's thread once all that this cut saw and did is in the log. It must not use the jobs. */
+    void whenLogged(Runnable action) {
+        whenLogged.add(action);
+    }
+
+    /** Does something if this cut comes to nothing, in the reverse of the order given. It may use the jobs. */
+    void whenDiscarded(Runnable action) {
+        whenDiscarded.add(action);
+    }
+
+    void claim(Claim claim) {
+        claims.add(claim);
+    }
+
+    /** Whether a transaction, tried at a frame, would spoil the try behind a claim that {@code binds} it. */
+    boolean isClaimed(Transaction transaction, long frame, Predicate<Claim> binds) {
+        return !claims.isEmpty()
+                && claims.stream()
+                        .anyMatch(claim -> claim.frame() != frame
+                                && claim.reads().stream().anyMatch(transaction::writesIn)
+                                && binds.test(claim));
+    }
+
+    /** Makes the block. A cut that nobody wants is left without one. */
+    void finish() {
+        BlockRun.Finished finished = run.finish();
+        byte[] payload = finished.block().toPayload();
+        // The window then shares the log's copy.
+        Block block = Block.parse(payload);
+        boolean checked = !block.isEmpty() && node.topology().voting() > 1;
+        product = new Product(
+                new BlockRun.Finished(block, finished.outcome()),
+                payload,
+                checked ? Proposal.of(block.header(), run.commands(), run.checks()) : null);
+    }
+
+    @Nullable
+    Product product() {
+        return product;
+    }
+
+    void ran() {
+        leading.seals().want(wanted ? stamp() : wantedSeal);
+        afterRun.forEach(Runnable::run);
+    }
+
+    void logged() {
+        whenLogged.forEach(Runnable::run);
+    }
+
+    void discarded() {
+        whenDiscarded.reversed().forEach(Runnable::run);
+    }
+
+    private static long longestAttemptMicros(Limits limits) {
+        return Math.max(limits.micros(Limit.UPDATE_DEADLINE_MS), limits.micros(Limit.MAX_DEADLINE_MS))
+                + Identity.Attempt.SLACK_MICROS;
+    }
+}

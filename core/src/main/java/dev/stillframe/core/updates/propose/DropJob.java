@@ -1,0 +1,54 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.updates.block.Item;
+
+/** One group's part in dropping a removed table or service. It deletes a few rows in each block, so updates go on. */
+final class DropJob implements Job {
+    private static final int ROWS_PER_BLOCK = 1000;
+
+    private final Leading leading;
+    private final Ticket ticket;
+    private final String name;
+    private boolean begun;
+
+    DropJob(Leading leading, Ticket ticket, String name) {
+        this.leading = leading;
+        this.ticket = ticket;
+        this.name = name;
+    }
+
+    @Override
+    public boolean attempt(Cut cut) {
+        Rows state = cut.run().state();
+        if (!begun) {
+            if (!Leftovers.of(state).has(name) && !leading.replies().mayHaveRun(ticket)) {
+                cut.refuse(
+                        ticket, new Failure(Code.NOT_FOUND, "no removed table or service named " + name + " is kept"));
+                return true;
+            }
+            cut.add(new Item.Leave(Leftovers.of(state).drop(name)));
+            begun = true;
+            cut.whenDiscarded(() -> begun = false);
+        }
+        cut.want();
+        Leftovers leftovers = Leftovers.of(state);
+        Leftovers.Table table = leftovers.tables().stream()
+                .filter(Leftovers.Table::dropped)
+                .findFirst()
+                .orElse(null);
+        if (table == null) {
+            cut.reply(ticket, new Answer(new byte[0]));
+            return true;
+        }
+        cut.add(new Item.Purge(table.prefix(), ROWS_PER_BLOCK));
+        if (!table.hasRows(state)) {
+            cut.add(new Item.Leave(leftovers.without(table)));
+        }
+        return false;
+    }
+}

@@ -1,0 +1,305 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.Deliver;
+import dev.stillframe.core.across.message.FailedMessage;
+import dev.stillframe.core.across.message.FailedMessages;
+import dev.stillframe.core.across.message.Message;
+import dev.stillframe.core.across.message.Stalled;
+import dev.stillframe.core.across.message.WaitingQueue;
+import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.across.reshard.Reshard;
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.run.Arguments;
+import dev.stillframe.core.group.work.Subject;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.Execution;
+import dev.stillframe.core.updates.block.Inputs;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.Task;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The messages that have arrived on one channel. It handles them in order, so one that waits holds up only its own. */
+final class InboxJob implements Job {
+    private static final int MOST_QUEUED = 2048;
+    private static final long RETRY_MICROS = 100_000;
+
+    /** Each message waits this long before it overfills a queue, which bounds how fast that queue can grow. */
+    private static final long STUCK_MICROS = 200_000;
+
+    private final Leading leading;
+    private final Node node;
+    private final Channel channel;
+    private final TreeMap<Long, Message> queued = new TreeMap<>();
+    private long lastSent;
+    private long droppedUpTo;
+
+    /** Messages before this one stand in the way of making room, so they use the reserve, or else fail. */
+    private long makesRoom;
+
+    /** Messages up to this one fail rather than wait, at an operator's word. */
+    private long skippedUpTo;
+
+    // These are about the next message.
+    private @Nullable Trial trial;
+    private long triedSequence;
+    private @Nullable String cause;
+    private @Nullable ShrinkSearch search;
+    private long retryAt;
+    private long stuckSince;
+
+    InboxJob(Leading leading, Channel channel) {
+        this.leading = leading;
+        this.node = leading.node();
+        this.channel = channel;
+    }
+
+    static Trial trialOf(Leading leading, Message message) {
+        Node node = leading.node();
+        return new Trial(leading, message.stamp(), node.now() + node.limits().micros(Limit.MAX_DEADLINE_MS));
+    }
+
+    static Task.Maker taskOf(Leading leading, Message message) {
+        return Task.makerOf(message);
+    }
+
+    Channel channel() {
+        return channel;
+    }
+
+    void add(Message message, Deliver batch) {
+        lastSent = Math.max(lastSent, batch.sent());
+        droppedUpTo = Math.max(droppedUpTo, batch.dropped() ? message.sequence() : 0);
+        queued.put(message.sequence(), message);
+        if (queued.size() > MOST_QUEUED) {
+            queued.pollLastEntry();
+        }
+    }
+
+    /** Why the next message waits, if it has been refused. */
+    @Nullable
+    Stalled stalled() {
+        return cause == null
+                ? null
+                : new Stalled(channel, queued.firstKey(), cause, search == null ? 0 : search.searchedUpTo());
+    }
+
+    /** Says so if the next message has been refused for long. */
+    Stream<String> warnings() {
+        return Stream.ofNullable(cause)
+                .filter(_ -> node.now() - stuckSince >= WaitingQueue.STALLED_MICROS)
+                .map(reason -> "messages from " + channel.from() + " wait, since " + reason);
+    }
+
+    /** Lets every message sent so far fail if it cannot run, and returns how many those are. */
+    long skip() {
+        if (cause == null) {
+            return 0;
+        }
+        skippedUpTo = lastSent;
+        return lastSent - queued.firstKey() + 1;
+    }
+
+    @Override
+    public boolean runsServiceCode() {
+        return true;
+    }
+
+    @Override
+    public long frame() {
+        return trial == null ? Long.MAX_VALUE : trial.frame();
+    }
+
+    @Override
+    public long heldBytes() {
+        return trial == null ? 0 : trial.heldBytes();
+    }
+
+    /** It is over when the next message has not arrived. The sender repeats whatever came after a gap. */
+    @Override
+    public boolean attempt(Cut cut) {
+        boolean elsewhere = cut.run().catalog().groupOf(channel.to(), node.group()) != node.group();
+        Reshard reshard = cut.reshard();
+        if (elsewhere
+                || Move.isPaused(cut.run().state(), channel.to())
+                || (reshard != null && reshard.stops(channel))) {
+            trial = null;
+            cause = null;
+            // The sender hears where the shard has gone, and sends them there.
+            return elsewhere;
+        }
+        long next = channel.received(cut.run().state()) + 1;
+        queued.headMap(next).clear();
+        for (; queued.containsKey(next); next++) {
+            Message message = queued.get(next);
+            if (search != null) {
+                makesRoom = Math.max(makesRoom, search.advance(cut, queued));
+                search = makesRoom > next ? null : search;
+            }
+            if (cut.isFull() || node.now() < retryAt || !handle(cut, message)) {
+                return false;
+            }
+            queued.remove(next);
+            trial = null;
+            cause = null;
+            search = null;
+            stuckSince = 0;
+            node.counters().increment(Counter.MESSAGES_HANDLED);
+            cut.whenLogged(() -> leading.acknowledgements().handled(message, cut.stamp()));
+            cut.whenDiscarded(() -> takeBack(message));
+        }
+        return next > Math.max(makesRoom, skippedUpTo);
+    }
+
+    private void takeBack(Message message) {
+        queued.put(message.sequence(), message);
+        trial = null;
+        cause = null;
+        search = null;
+    }
+
+    private boolean handle(Cut cut, Message message) {
+        // A block that is discarded can make an earlier message the next again, and a trial is of one message only.
+        if (trial == null || triedSequence != message.sequence()) {
+            trial = trialOf(leading, message);
+            triedSequence = message.sequence();
+        }
+        try {
+            Shard heir = heirOf(cut, message);
+            if (heir != null) {
+                return passOn(cut, message, heir);
+            }
+            Trial.Ready ready = trial.attempt(cut, taskOf(leading, message));
+            Reshard reshard = cut.reshard();
+            boolean draining = reshard != null && reshard.drains(channel);
+            return ready != null && (draining || !cut.holdsMessagesOf(ready.execution())) && admit(cut, message, ready);
+        } catch (Refusal e) {
+            return refused(cut, message, e.failure());
+        }
+    }
+
+    /** The shard that now has a message's key, if that is another. Only a timer outlives a resharding, and has no callback. */
+    private @Nullable Shard heirOf(Cut cut, Message message) throws Refusal {
+        Catalog catalog = cut.run().catalog();
+        Subject subject = Task.subjectOf(message);
+        if (catalog.reshardedAs(channel.to()) == null
+                || message.letter().callback() != null
+                || message.letter().reply() != null
+                || !cut.admits(subject)) {
+            return null;
+        }
+        Shard addressed = catalog.shard(channel.to());
+        ServiceMethod handler =
+                addressed.method(message.letter().method(), message.letter().kind());
+        Shard owner = cut.guarded(
+                subject,
+                () -> Arguments.convert(
+                        addressed,
+                        node.limits(),
+                        Code.SERVICE_ERROR,
+                        () -> Objects.requireNonNullElse(
+                                addressed.siblingFor(handler, handler.argument().fromBytes(subject.argument())),
+                                addressed)));
+        return owner == addressed ? null : owner;
+    }
+
+    private boolean passOn(Cut cut, Message message, Shard heir) {
+        cut.add(failed(cut, message, new Failure(Code.UNAVAILABLE, "passed on to " + heir.name())), null);
+        Mail.post(leading, cut, new Channel(channel.to(), heir.name()), heir.group(), message.letter());
+        return true;
+    }
+
+    private boolean admit(Cut cut, Message message, Trial.Ready ready) throws Refusal {
+        boolean inTheWay = message.sequence() < makesRoom;
+        try {
+            Room.checkMemory(leading, cut, ready, inTheWay);
+        } catch (Refusal e) {
+            if (inTheWay) {
+                return fail(cut, message, e.failure());
+            }
+            search = search != null ? search : new ShrinkSearch(leading);
+            throw e;
+        }
+        boolean stuck = stuckSince != 0 && node.now() - stuckSince >= STUCK_MICROS;
+        Room.checkQueues(leading, cut, ready, stuck ? Room.Sender.STUCK_HANDLER : Room.Sender.HANDLER);
+        return commit(cut, new Item.Delivery(message, ready.inputs()), ready.execution());
+    }
+
+    /**
+     * A passing refusal is retried, and so is a handler that a deployment has yet to bring. A lasting one is the message's
+     * outcome, so that it blocks none behind it.
+     */
+    private boolean refused(Cut cut, Message message, Failure failure) {
+        boolean undeployed = failure.code() == Code.NOT_FOUND;
+        if (undeployed && isDropped(cut, message)) {
+            // The operator has said what becomes of these, so none is kept.
+            cut.add(failed(cut, message, failure), null);
+            return true;
+        }
+        if ((failure.code().isPassing() || undeployed) && message.sequence() > skippedUpTo) {
+            return waitBecause(failure.message() + (undeployed ? ": deploy again" : ""));
+        }
+        return fail(cut, message, failure);
+    }
+
+    /**
+     * The sender's group judges a request, since this one may never have run the service, or be about to run it again. A
+     * reply may come from a group that never knew the service, but is always to a request from before it was removed.
+     */
+    private boolean isDropped(Cut cut, Message message) {
+        Leftovers.Service removed = Leftovers.of(cut.run().state()).serviceOf(channel.to());
+        return message.sequence() <= droppedUpTo
+                || (message.letter().reply() != null && removed != null && removed.dropped());
+    }
+
+    private boolean fail(Cut cut, Message message, Failure failure) {
+        return commit(cut, failed(cut, message, failure), null);
+    }
+
+    private static Item.Delivery failed(Cut cut, Message message, Failure failure) {
+        return new Item.Delivery(message, new Inputs(cut.stamp(), null, List.of(), failure));
+    }
+
+    /** A failure goes to the callback, or else is kept. If neither can be, the message stays where it is. */
+    private boolean commit(Cut cut, Item.Delivery delivery, @Nullable Execution execution) {
+        Message message = delivery.message();
+        Failure failure =
+                message.letter().callback() == null ? delivery.inputs().failure() : null;
+        if (failure != null) {
+            long roomBytes = node.settings().heapShareBytes(Limit.FAILED_MESSAGE_HEAP_PERCENT);
+            if (!FailedMessages.keep(cut.writes(), new FailedMessage(message, failure, cut.stamp()), roomBytes)) {
+                return waitBecause("it fails, and " + Topology.groupName(node.group())
+                        + " has no room for more failed messages ("
+                        + node.limits().describe(Limit.FAILED_MESSAGE_HEAP_PERCENT) + "), so retry or drop those: "
+                        + failure.message().lines().findFirst().orElse(""));
+            }
+            node.counters().increment(Counter.MESSAGES_FAILED);
+            cut.whenLogged(() -> node.host()
+                    .serviceLog()
+                    .unheard(channel.to() + "." + message.letter().method(), failure));
+        }
+        cut.add(delivery, execution);
+        return true;
+    }
+
+    private boolean waitBecause(String reason) {
+        trial = null;
+        cause = reason;
+        stuckSince = stuckSince == 0 ? node.now() : stuckSince;
+        retryAt = node.now() + RETRY_MICROS;
+        return false;
+    }
+}

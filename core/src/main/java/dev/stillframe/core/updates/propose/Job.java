@@ -1,0 +1,31 @@
+package dev.stillframe.core.updates.propose;
+
+/**
+ * Work that waits for a block. Each cut offers itself to the jobs, oldest first.
+ *
+ * <p>A cut may yet be discarded, so a job tells nobody what it did except through {@link Cut#whenLogged}. A job that was over
+ * is then offered another cut, and one that has noted its progress takes that back in {@link Cut#whenDiscarded}.
+ */
+interface Job {
+    /** Does what can be done in this block, and returns whether the job is over. */
+    boolean attempt(Cut cut);
+
+    /**
+     * Whether it makes {@link Trial}s. It is then attempted on the service worker, where it may use only itself, the cut, and
+     * the node's settings, time and counters. It may be attempted twice in one cut. Other jobs come first, on the replica's
+     * thread, so no service can keep them waiting for more than a run.
+     */
+    default boolean runsServiceCode() {
+        return false;
+    }
+
+    /** The frame at which it is being tried, or {@link Long#MAX_VALUE}. */
+    default long frame() {
+        return Long.MAX_VALUE;
+    }
+
+    /** What it adds to the {@link Backlog} while it waits. */
+    default long heldBytes() {
+        return 0;
+    }
+}

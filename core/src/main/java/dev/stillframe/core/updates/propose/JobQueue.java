@@ -1,0 +1,59 @@
+package dev.stillframe.core.updates.propose;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A leader's jobs of one kind, oldest first. It belongs to whoever the {@link Turnstile} says. */
+final class JobQueue {
+    private final Consumer<Job> ended;
+    private final ArrayDeque<Job> unattempted = new ArrayDeque<>();
+    private final List<Job> waiting = new ArrayList<>();
+    private final List<Job> over = new ArrayList<>();
+    private int size;
+
+    /** {@code ended} hears on the replica's thread of each job that is over. */
+    JobQueue(Consumer<Job> ended) {
+        this.ended = ended;
+    }
+
+    void add(Job job) {
+        unattempted.add(job);
+        size++;
+    }
+
+    /** The replica's thread may ask at any time. */
+    int size() {
+        return size;
+    }
+
+    Iterable<Job> jobs() {
+        return unattempted;
+    }
+
+    /** Offers a cut to the jobs until it is full. After a stall, this goes on with the job that stalled. */
+    void attempt(Cut cut) {
+        while (!unattempted.isEmpty() && !cut.isFull()) {
+            boolean done = unattempted.element().attempt(cut);
+            (done ? over : waiting).add(unattempted.remove());
+        }
+    }
+
+    /** Ends a cut's attempts, and returns for how many jobs it had no room. */
+    int settle(Cut cut) {
+        int leftOver = unattempted.size();
+        List<Job> gone = List.copyOf(over);
+        putFirst(waiting);
+        waiting.clear();
+        over.clear();
+        gone.forEach(ended);
+        cut.whenDiscarded(() -> putFirst(gone));
+        return leftOver;
+    }
+
+    private void putFirst(List<Job> jobs) {
+        jobs.reversed().forEach(unattempted::addFirst);
+        size = unattempted.size();
+    }
+}

@@ -1,0 +1,179 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.group.consensus.Raft;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.work.Quarantine;
+import dev.stillframe.core.group.work.Subject;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.reproduce.Finding;
+import dev.stillframe.core.updates.reproduce.Panel;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The blocks that a leader has cut, on their way into the log. Each was run on the state that the one before left, and
+ * enters the log once another replica has reproduced it. If one cannot, it and all behind it are discarded, and their jobs
+ * are done again.
+ */
+final class Pipeline {
+    private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
+    private static final long MOST_BYTES = 8 << 20;
+
+    private final Leading leading;
+    private final Node node;
+    private final Raft raft;
+    private final Panel panel;
+    private final Proposer.Events events;
+    private final ArrayDeque<Cut> cuts = new ArrayDeque<>();
+
+    /** The oldest cut has been reproduced, and waits for the log. */
+    private boolean reproduced;
+
+    /** No cut can enter the log any more. They are discarded as soon as the jobs are not in use. */
+    private boolean spoilt;
+
+    private long bytes;
+    private Object branch = new Object();
+
+    Pipeline(Leading leading, Raft raft, Proposer.Events events) {
+        this.leading = leading;
+        this.node = leading.node();
+        this.raft = raft;
+        this.panel = new Panel(node);
+        this.events = events;
+    }
+
+    /** What the next cut follows. */
+    AppliedBlock tip() {
+        for (Cut cut : cuts.reversed()) {
+            if (cut.product() != null) {
+                return cut.product().finished().applied();
+            }
+        }
+        return leading.ledger().tip();
+    }
+
+    /** Changes whenever cuts are discarded. */
+    Object branch() {
+        return branch;
+    }
+
+    int reproducers() {
+        return panel.reproducers();
+    }
+
+    int size() {
+        return cuts.size();
+    }
+
+    boolean hasRoom() {
+        return !spoilt && cuts.size() < Panel.MOST_UNDECIDED && bytes < MOST_BYTES;
+    }
+
+    /** Takes a cut that has run. One that made no block still has replies, which rest on the state before it. */
+    void add(Cut cut, boolean crowded) {
+        cuts.add(cut);
+        Cut.Product product = cut.product();
+        if (product != null) {
+            bytes += product.payload().length;
+            if (product.proposal() != null && !spoilt) {
+                panel.ask(product.proposal(), crowded);
+            }
+        }
+    }
+
+    void receive(int replica, Finding finding) {
+        panel.receive(replica, finding);
+    }
+
+    /** Logs the cuts that are ready. */
+    void advance() {
+        while (!spoilt && !cuts.isEmpty() && log(cuts.element())) {
+            cuts.remove().logged();
+        }
+    }
+
+    /** The cuts that must be done again, newest first. Call it only while no cut is running. */
+    List<Cut> takeSpoilt() {
+        if (!spoilt) {
+            return List.of();
+        }
+        List<Cut> taken = List.copyOf(cuts.reversed());
+        cuts.clear();
+        panel.clear();
+        branch = new Object();
+        bytes = 0;
+        spoilt = false;
+        reproduced = false;
+        node.counters().add(Counter.BLOCKS_DISCARDED, taken.size());
+        return taken;
+    }
+
+    private boolean log(Cut cut) {
+        Cut.Product product = cut.product();
+        if (product == null) {
+            return true;
+        }
+        Header header = product.finished().applied().header();
+        // Consensus adds an entry of its own when a replica joins.
+        spoilt = raft.lastIndex() != header.height() - 1
+                || !Arrays.equals(header.previous(), leading.ledger().tip().digest());
+        if (spoilt || (product.proposal() != null && !isReproduced(cut)) || !raft.acceptsProposals()) {
+            return false;
+        }
+        reproduced = false;
+        bytes -= product.payload().length;
+        raft.propose(product.payload());
+        leading.replies().expire(cut.run().expiredUpTo());
+        events.logged(product.finished(), product.payload().length);
+        return true;
+    }
+
+    private boolean isReproduced(Cut cut) {
+        switch (reproduced ? null : panel.decide()) {
+            case null -> {}
+            case Panel.Reproduced _ -> reproduced = true;
+            case Panel.Outvoted _ -> {
+                spoilt = true;
+                events.outvoted();
+            }
+            case Panel.Unsettled unsettled -> {
+                spoilt = true;
+                blame(cut, unsettled);
+            }
+        }
+        return reproduced;
+    }
+
+    private void blame(Cut cut, Panel.Unsettled unsettled) {
+        List<Item.Update> updates = cut.run().commands().updates();
+        if (unsettled.update() >= updates.size()) {
+            LOG.warn(
+                    "no replica has reproduced the state after height {}",
+                    cut.run().height());
+            return;
+        }
+        Subject subject = updates.get(unsettled.update()).subject();
+        long fingerprint = subject.fingerprint(cut.run().catalog());
+        LOG.warn("no replica has reproduced what {} did, so it is refused", subject.path());
+        Quarantine quarantine = leading.quarantine();
+        switch (unsettled.cause()) {
+            case STALLED -> quarantine.stalled(fingerprint);
+            case ALL_DIFFER ->
+                quarantine.disputed(
+                        fingerprint, Code.SERVICE_ERROR, "came out differently on each replica that ran it");
+            case NO_THIRD_REPLICA ->
+                quarantine.disputed(
+                        fingerprint,
+                        Code.UNAVAILABLE,
+                        "came out differently on two replicas, and no third could say which is right");
+        }
+    }
+}

@@ -1,0 +1,437 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.across.message.Acknowledgements;
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.Courier;
+import dev.stillframe.core.across.move.Mover;
+import dev.stillframe.core.across.move.Steps;
+import dev.stillframe.core.across.reshard.KeySurvey;
+import dev.stillframe.core.across.reshard.Resharder;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.consensus.Raft;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.work.Guard;
+import dev.stillframe.core.group.work.ServiceJobs;
+import dev.stillframe.core.group.work.Subject;
+import dev.stillframe.core.reads.read.Inquiries;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.frame.Ask;
+import dev.stillframe.core.runtime.frame.Frames;
+import dev.stillframe.core.runtime.frame.Hold;
+import dev.stillframe.core.runtime.frame.Horizon;
+import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.frame.Seals;
+import dev.stillframe.core.runtime.link.Route;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.BlockRun;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.ReceiptIndex;
+import dev.stillframe.core.updates.reproduce.Finding;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.core.updates.submit.Forward;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * One term's leader, from the moment that it has committed an entry of its own. It cuts blocks on a grid of the cluster
+ * clock that all groups share, so under load they seal each stamp together and a held reply hardly waits.
+ */
+public final class Proposer {
+    private static final int MOST_JOBS = 20_000;
+
+    /** When its last block had no room for this many, a saturated leader refuses updates, which would only grow late. */
+    private static final int MOST_LEFT_OVER = 1_000;
+
+    private static final long OVERRUN_MICROS = 300_000;
+
+    /** Blocks that may await their certificates. Beyond that, updates gather into a larger one. */
+    private static final int MOST_UNCERTIFIED = 24;
+
+    private final Node node;
+    private final Ledger ledger;
+    private final Raft raft;
+    private final Leading leading;
+    private final Rereads rereads;
+    private final Hold hold;
+    private final ServiceJobs worker;
+    private final Turnstile turnstile = new Turnstile();
+    private final Pipeline pipeline;
+    private final Horizon horizon;
+    private final Crowding crowding;
+    private final Mail mail;
+    private final Mover mover;
+    private final Resharder resharder;
+    private final JobQueue chores = new JobQueue(this::ended);
+    private final JobQueue updates = new JobQueue(this::ended);
+
+    /** What the next block may forget of each channel. */
+    private Map<Channel, Long> prunes = new LinkedHashMap<>();
+
+    /** Since when each block has had no room for {@link #MOST_LEFT_OVER} updates, or 0. */
+    private long overrunSince;
+
+    private boolean leftOver;
+    private long lastStamp;
+    private boolean abdicated;
+    private long offeredTick;
+    private boolean news;
+
+    /** What a leader needs from the rest of its replica. */
+    public record Parts(
+            Node node,
+            Ledger ledger,
+            Raft raft,
+            Catalogs catalogs,
+            Inquiries inquiries,
+            ServiceJobs worker,
+            ReceiptIndex receipts,
+            Leaders leaders) {}
+
+    /** What a leader tells the rest of its replica. */
+    public interface Events {
+        /** A block is in the log, and must be added to the ledger. */
+        void logged(BlockRun.Finished block, long payloadBytes);
+
+        /** Other replicas agree that this one computes wrongly. */
+        void outvoted();
+    }
+
+    public Proposer(Parts parts, Horizon horizon, Frames frames, Events events) {
+        this.node = parts.node();
+        this.ledger = parts.ledger();
+        this.raft = parts.raft();
+        this.horizon = horizon;
+        this.crowding = new Crowding(node, horizon);
+        this.worker = parts.worker();
+        Seals seals = new Seals(node, horizon, ledger.certified().stamp());
+        this.hold = seals.hold();
+        this.rereads = new Rereads(node);
+        this.leading = new Leading(
+                node,
+                raft.term(),
+                ledger,
+                parts.catalogs(),
+                parts.inquiries(),
+                parts.receipts(),
+                worker.quarantine(),
+                turnstile,
+                new LinkedHashSet<>(),
+                seals,
+                hold,
+                frames,
+                new Courier(node, ledger, parts.leaders()),
+                new Acknowledgements(node, parts.leaders()),
+                new RecentWrites(),
+                new Backlog(node.settings(), node.memory()),
+                new Replies(node, parts.leaders(), raft.term()));
+        this.pipeline = new Pipeline(leading, raft, events);
+        this.mail = new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(job)));
+        var steps = new Steps((after, step, logged) -> turnstile.pass(() -> add(new StepJob(after, step, logged))));
+        this.mover = new Mover(node, ledger, parts.leaders(), steps, hold, leading.courier()::rearranged);
+        this.resharder = new Resharder(node, ledger, parts.catalogs(), parts.leaders(), steps);
+    }
+
+    public Replies replies() {
+        return leading.replies();
+    }
+
+    public Hold hold() {
+        return hold;
+    }
+
+    public void receive(Route route, Forward forward) {
+        Ticket ticket =
+                new Ticket(forward, route, node.now() + Math.clamp(forward.allowedMicros(), 0, Integer.MAX_VALUE));
+        long bytes = forward.command() instanceof Command.Call call ? call.bytes() : 0;
+        if (jobCount() >= MOST_JOBS
+                || !leading.backlog().hasRoom(0, bytes)
+                || !leading.replies().take(ticket)) {
+            // When full it says nothing, as it cannot refuse before it has looked for a receipt. The sender tries
+            // again.
+            return;
+        }
+        if (overrunSince != 0
+                && (node.load().isSaturated() || node.now() - overrunSince >= OVERRUN_MICROS)
+                && forward.command() instanceof Command.Call
+                && !leading.replies().mayHaveRun(ticket)) {
+            leading.replies()
+                    .refuse(ticket, new Failure(Code.OVERLOADED, "the leader has more updates than it can run"));
+            return;
+        }
+        if (forward.command() instanceof Command.Call) {
+            crowding.arrived(
+                    leading.replies().waitingCount() > 1,
+                    leading.seals().wanted() > ledger.certified().stamp());
+        }
+        leading.backlog().add(bytes);
+        turnstile.pass(() -> add(jobFor(ticket)));
+    }
+
+    private Job jobFor(Ticket ticket) {
+        return switch (ticket.forward().command()) {
+            case Command.Call call -> new CallJob(leading, ticket, call);
+            case Command.Install install -> new DeployJob(leading, rereads, ticket, install.release(), install.jar());
+            case Command.Activate activate -> new DeployJob(leading, rereads, ticket, activate.release(), null);
+            case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
+            case Command.Messages messages -> mail.jobFor(ticket, messages.triage());
+            case Command.MoveShard move ->
+                new RequestJob(
+                        ticket,
+                        cut -> mover.request(cut.writes(), cut.run().catalog(), cut.stamp(), move.shard(), move.group())
+                                .toAnswer());
+            case Command.RetireGroup _ ->
+                new RequestJob(
+                        ticket, cut -> mover.retire(cut.writes(), cut.run().catalog(), cut.stamp()));
+            case Command.SurveyKeys survey -> new RequestJob(ticket, true, cut -> surveyKeys(cut, survey.service()));
+            case Command.ReshardService reshard ->
+                new RequestJob(
+                        ticket,
+                        cut -> resharder.request(
+                                cut.writes(),
+                                cut.run().catalog(),
+                                cut.stamp(),
+                                reshard.service(),
+                                reshard.shards(),
+                                reshard.keys()));
+            case Command.Barrier _ ->
+                cut -> {
+                    cut.want();
+                    cut.whenLogged(() -> leading.replies().passBarrier(ticket, cut.stamp()));
+                    return true;
+                };
+        };
+    }
+
+    private Answer surveyKeys(Cut cut, String service) throws Refusal {
+        var subject = new Subject(service, "(its records)", new byte[0]);
+        if (!cut.admits(subject)) {
+            throw new Refusal(Code.UNAVAILABLE, "the rows of " + service + " are being read on another node");
+        }
+        return cut.guarded(
+                subject,
+                () -> KeySurvey.of(cut.run().state(), cut.run().catalog(), service, node.group(), node.limits()));
+    }
+
+    public Resharder resharder() {
+        return resharder;
+    }
+
+    public Mover mover() {
+        return mover;
+    }
+
+    public Mail mail() {
+        return mail;
+    }
+
+    public void receive(Ask ask) {
+        leading.seals().receive(ask);
+    }
+
+    public void receive(int replica, Finding finding) {
+        pipeline.receive(replica, finding);
+    }
+
+    /** Logs the blocks that have been reproduced, and cuts another if one is due. */
+    public void cut() {
+        pipeline.advance();
+        if (turnstile.isLent()) {
+            return;
+        }
+        mail.turn();
+        for (Cut spoilt : pipeline.takeSpoilt()) {
+            spoilt.discarded();
+            news = true;
+        }
+        AppliedBlock tip = pipeline.tip();
+        long tick = tick();
+        boolean sealDue =
+                leading.seals().wanted() > tip.stamp() || tick / Seals.IDLE_MICROS > tip.stamp() / Seals.IDLE_MICROS;
+        if (tick > Math.max(tip.stamp(), lastStamp)
+                && (sealDue || news || (jobCount() > 0 && tick > offeredTick))
+                && canPropose()) {
+            offer(tip, tick, sealDue);
+        }
+    }
+
+    /** Acts on what has been certified and sealed, and says when the next block may be due. */
+    public void settle() {
+        long ownSeal = ledger.certified().stamp();
+        hold.turn(ownSeal);
+        leading.replies().turn(hold, ownSeal);
+        leading.seals().turn();
+        leading.acknowledgements().turn(ownSeal);
+        mover.turn();
+        resharder.turn();
+        leading.courier().turn();
+        boolean busy = jobCount() > 0
+                || leading.seals().wanted() > ledger.tip().stamp()
+                || leading.replies().heldCount() > 0;
+        long period = busy ? intervalMicros() : Seals.IDLE_MICROS;
+        node.timers().wakeIn(period - node.clock().now() % period);
+    }
+
+    /** The followers that must have each block at once, to reproduce the next. A bit stands for each. */
+    public int reproducers() {
+        return pipeline.reproducers();
+    }
+
+    public void abdicate() {
+        abdicated = true;
+        leading.backlog().close();
+        leading.replies().abdicate();
+    }
+
+    public Stream<String> warnings() {
+        return Stream.of(mover.warnings(), resharder.warnings(), mail.warnings())
+                .flatMap(Function.identity());
+    }
+
+    public void gauges(BiConsumer<String, Long> gauge) {
+        gauge.accept("jobs", (long) jobCount());
+        gauge.accept("unlogged_blocks", (long) pipeline.size());
+        gauge.accept("held_replies", (long) leading.replies().heldCount());
+        gauge.accept("moving_shards", (long) mover.count());
+        mail.gauges(gauge);
+    }
+
+    /** Updates that the last block had no room for do not wait out a crowd's interval. */
+    private long intervalMicros() {
+        return leftOver ? node.settings().blockIntervalMicros() : horizon.blockIntervalMicros();
+    }
+
+    private long tick() {
+        node.clock().hear(ledger.tip().stamp());
+        long now = node.clock().now();
+        return now - now % intervalMicros();
+    }
+
+    private boolean canPropose() {
+        return raft.acceptsProposals()
+                && pipeline.hasRoom()
+                && ledger.tip().height() == raft.lastIndex()
+                && pipeline.tip().height() - ledger.certified().height() < MOST_UNCERTIFIED;
+    }
+
+    private int jobCount() {
+        return chores.size() + updates.size() + turnstile.waitingCount();
+    }
+
+    private void add(Job job) {
+        news = true;
+        (job.runsServiceCode() ? updates : chores).add(job);
+    }
+
+    private void ended(Job job) {
+        mail.ended(job);
+    }
+
+    private void offer(AppliedBlock tip, long tick, boolean sealDue) {
+        Catalog catalog = leading.catalogs().of(tip.state());
+        Cut cut = new Cut(leading, tip, pipeline.branch(), tick, Objects.requireNonNullElse(catalog, Catalog.EMPTY));
+        offeredTick = tick;
+        news = false;
+
+        if (catalog != null) {
+            chores.attempt(cut);
+        }
+        leading.courier().drainPrunable(cut.stamp(), prunes::put);
+        Map<Channel, Long> due = prunes;
+        prunes = new LinkedHashMap<>();
+        Runnable finish = () -> {
+            if (sealDue || cut.isWanted()) {
+                finish(cut, due);
+            }
+        };
+        if (catalog == null || updates.size() == 0 || cut.isClosed()) {
+            finish.run();
+            conclude(cut, due);
+            pipeline.advance();
+            return;
+        }
+        leading.claimants().forEach(Trial::noteAwaited);
+        leading.claimants().clear();
+        runOnWorker(
+                cut,
+                () -> {
+                    updates.attempt(cut);
+                    finish.run();
+                },
+                () -> conclude(cut, due));
+    }
+
+    /** {@code work} must be able to go on from wherever it stalls. The call to blame is then refused. */
+    private void runOnWorker(Cut cut, Runnable work, Runnable then) {
+        turnstile.lend();
+        worker.submit(new ServiceJobs.Job<Cut>() {
+            @Override
+            public Cut run(Guard guard) {
+                cut.runUnder(guard);
+                work.run();
+                return cut;
+            }
+
+            @Override
+            public void done(Cut ran) {
+                if (!abdicated) {
+                    then.run();
+                    turnstile.takeBack();
+                }
+            }
+
+            @Override
+            public void stalled() {
+                if (!abdicated) {
+                    worker.submit(this);
+                }
+            }
+        });
+    }
+
+    private static void finish(Cut cut, Map<Channel, Long> prunes) {
+        prunes.forEach((channel, upTo) -> {
+            if (channel.mayPrune(cut.run().state(), upTo)) {
+                cut.add(new Item.Prune(channel, upTo));
+            }
+        });
+        cut.finish();
+    }
+
+    private void conclude(Cut cut, Map<Channel, Long> pruned) {
+        chores.settle(cut);
+        int unattempted = updates.settle(cut);
+        leftOver = unattempted > 0;
+        boolean overrun = unattempted >= MOST_LEFT_OVER;
+        overrunSince = !overrun ? 0 : overrunSince != 0 ? overrunSince : node.now();
+        Runnable pruneLater = () -> pruned.forEach((channel, upTo) -> prunes.merge(channel, upTo, Math::max));
+        if (cut.product() == null) {
+            pruneLater.run();
+        } else {
+            lastStamp = cut.stamp();
+            node.counters().add(Counter.CROWDED_BLOCKS, horizon.isCrowded() ? 1 : 0);
+            cut.whenDiscarded(pruneLater);
+        }
+        // A try may yet begin at the last block of the log, if those behind it are discarded.
+        long oldestFrame = ledger.tip().stamp();
+        long heldBytes = 0;
+        for (Job job : updates.jobs()) {
+            heldBytes += job.heldBytes();
+            oldestFrame = Math.min(oldestFrame, job.frame());
+        }
+        leading.backlog().recount(heldBytes);
+        leading.recentWrites().forgetUpTo(oldestFrame);
+        cut.ran();
+        pipeline.add(cut, horizon.isCrowded());
+    }
+}

@@ -1,0 +1,66 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.group.ledger.Range;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Who wrote each key since the oldest frame at which an update is being tried. */
+final class RecentWrites {
+    /** The frame of an update that made no reads. */
+    static final long NO_FRAME = -1;
+
+    /**
+     * A key's last write, and the stamp of the last one before it that was tried at another frame.
+     */
+    private record Write(long stamp, long frame, long earlierStamp) {}
+
+    private record Unindexed(Set<byte[]> keys, long stamp, long frame) {}
+
+    /** Most are forgotten before any update has asked about a conflict. */
+    private final ArrayDeque<Unindexed> unindexed = new ArrayDeque<>();
+
+    private final TreeMap<byte[], Write> writes = new TreeMap<>(Arrays::compareUnsigned);
+    private int sizeAfterSweep;
+
+    void add(Set<byte[]> keys, long stamp, long frame) {
+        unindexed.add(new Unindexed(keys, stamp, frame));
+    }
+
+    private void index(Set<byte[]> keys, long stamp, long frame) {
+        for (byte[] key : keys) {
+            writes.merge(
+                    key,
+                    new Write(stamp, frame, 0),
+                    (last, _) -> new Write(stamp, frame, last.frame() == frame ? last.earlierStamp() : last.stamp()));
+        }
+    }
+
+    /** Whether anything read was changed after a frame, other than by updates tried at that very frame. */
+    boolean conflictWith(List<Range> reads, long frame) {
+        for (Unindexed next = unindexed.poll(); next != null; next = unindexed.poll()) {
+            index(next.keys(), next.stamp(), next.frame());
+        }
+        for (Range range : reads) {
+            for (Write write : writes.subMap(range.from(), range.to()).values()) {
+                if ((write.frame() == frame ? write.earlierStamp() : write.stamp()) > frame) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Forgets writes at or before a stamp, once enough have gathered to be worth a sweep. */
+    void forgetUpTo(long stamp) {
+        while (!unindexed.isEmpty() && unindexed.element().stamp() <= stamp) {
+            unindexed.remove();
+        }
+        if (writes.size() > 2 * sizeAfterSweep + 64) {
+            writes.values().removeIf(write -> write.stamp() <= stamp);
+            sizeAfterSweep = writes.size();
+        }
+    }
+}

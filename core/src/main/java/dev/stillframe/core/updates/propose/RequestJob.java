@@ -1,0 +1,27 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Refusal;
+
+/** An operator's command that one block can answer. */
+record RequestJob(Ticket ticket, boolean runsServiceCode, Work work) implements Job {
+    /** Changes nothing if it refuses. */
+    @FunctionalInterface
+    interface Work {
+        Answer in(Cut cut) throws Refusal;
+    }
+
+    RequestJob(Ticket ticket, Work work) {
+        this(ticket, false, work);
+    }
+
+    @Override
+    public boolean attempt(Cut cut) {
+        try {
+            cut.reply(ticket, work.in(cut));
+        } catch (Refusal e) {
+            cut.refuse(ticket, e.failure());
+        }
+        return true;
+    }
+}

@@ -1,0 +1,87 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's {@link Reread}s, one for each application at most. They run on the bulk worker, a slice at a time. One may
+ * outlast its deployment's deadline, and then the next deployment of that jar takes its verdict.
+ */
+final class Rereads {
+    /** A verdict that has lain for longer says too little about the rows of today. */
+    private static final long KEPT_MICROS = 600_000_000;
+
+    private static final class Progress {
+        final Release next;
+        final @Nullable Release deployed;
+
+        @Nullable
+        List<String> obstacles;
+
+        long endedAt;
+
+        Progress(Release next, @Nullable Release deployed) {
+            this.next = next;
+            this.deployed = deployed;
+        }
+    }
+
+    private final Node node;
+    private final Map<String, Progress> byApplication = new HashMap<>();
+
+    Rereads(Node node) {
+        this.node = node;
+    }
+
+    /**
+     * Why a release cannot read what is stored, or null until that is known.
+     *
+     * @param snapshot rows that never change, for another thread to read
+     */
+    @Nullable
+    List<String> obstacles(Rows snapshot, @Nullable Placement deployed, Placement next) {
+        String application = next.release().application();
+        Release running = deployed == null ? null : deployed.release();
+        Progress progress = byApplication.get(application);
+        if (progress != null && progress.obstacles == null) {
+            // Another jar's turn comes afterwards, so that two deployments cannot keep displacing each other.
+            return null;
+        }
+        if (progress != null
+                && progress.next.equals(next.release())
+                && Objects.equals(progress.deployed, running)
+                && node.now() - progress.endedAt < KEPT_MICROS) {
+            byApplication.remove(application);
+            return progress.obstacles;
+        }
+        var started = new Progress(next.release(), running);
+        byApplication.put(application, started);
+        node.host()
+                .bulkWorker()
+                .submit(() -> new Reread(snapshot, deployed, next, node.limits()), reread -> advance(reread, started));
+        return null;
+    }
+
+    boolean isReading(Release release) {
+        Progress progress = byApplication.get(release.application());
+        return progress != null && progress.obstacles == null;
+    }
+
+    private void advance(Reread reread, Progress progress) {
+        node.host().bulkWorker().submit(reread::advance, ended -> {
+            if (ended) {
+                progress.obstacles = reread.obstacles();
+                progress.endedAt = node.now();
+            } else {
+                advance(reread, progress);
+            }
+        });
+    }
+}

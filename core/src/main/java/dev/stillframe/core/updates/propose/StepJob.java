@@ -1,0 +1,50 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.across.move.Steps;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.Shelf;
+import java.util.function.Consumer;
+
+/** One step of a move, in the first block that is stamped after what it follows from. */
+record StepJob(long after, Consumer<Steps.Edit> step, Runnable logged) implements Job {
+    @Override
+    public boolean attempt(Cut cut) {
+        if (cut.stamp() <= after) {
+            return false;
+        }
+        step.accept(new CutEdit(cut));
+        cut.want();
+        cut.whenLogged(logged);
+        return true;
+    }
+
+    private record CutEdit(Cut cut) implements Steps.Edit {
+        @Override
+        public WritableRows state() {
+            return cut.writes();
+        }
+
+        @Override
+        public void place(Homes homes) {
+            cut.add(new Item.Place(homes));
+        }
+
+        @Override
+        public void raiseIds(long ids) {
+            cut.add(new Item.RaiseIds(ids));
+        }
+
+        @Override
+        public void adoptReceipts(String shard, Entry row, int group) {
+            cut.add(new Item.Adopt(shard, Shelf.bundleOf(row, group)));
+        }
+
+        @Override
+        public void disownReceipts(byte[] key) {
+            cut.add(new Item.Disown(key));
+        }
+    }
+}

@@ -1,0 +1,388 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.reads.chain.Conclusion;
+import dev.stillframe.core.reads.chain.Question;
+import dev.stillframe.core.reads.chain.Terms;
+import dev.stillframe.core.reads.chain.Trail;
+import dev.stillframe.core.reads.read.Inquiries;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Result;
+import dev.stillframe.core.runtime.frame.Verdict;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.Answers;
+import dev.stillframe.core.updates.block.Execution;
+import dev.stillframe.core.updates.block.Inputs;
+import dev.stillframe.core.updates.block.ReadFrame;
+import dev.stillframe.core.updates.block.Task;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tries of one update. A try runs the update, starts the reads that it asks for at one frame, and runs it again as
+ * their answers come. It succeeds if what the update read in its own service is unchanged since that frame.
+ */
+final class Trial implements Answers {
+    /** After this many conflicts, an update claims what it read, so that a hot key cannot starve it. */
+    private static final int CONFLICTS_BEFORE_CLAIM = 2;
+
+    /** It claims sooner if fewer than this many tries, as long as the one that it lost, would fit its deadline. */
+    private static final int SPARE_TRIES = 4;
+
+    /** The recorded answers of one update, as a multiple of the limit on one value. */
+    private static final int ANSWER_VALUES = 4;
+
+    /** A run that can go into the block. */
+    record Ready(Execution execution, Inputs inputs) {}
+
+    private record Ran(Task task, Execution execution) {}
+
+    /** The reads at one frame. An abandoned try's answers still arrive here, and nobody looks. */
+    private static final class Try {
+        final long frame;
+        final long time;
+        final Budget budget;
+        final Map<Question, Conclusion> answers = new HashMap<>();
+        final Set<Question> outstanding = new HashSet<>();
+
+        /** Those of the outstanding reads that have been started, which only the replica's thread may look into. */
+        final Map<Question, Inquiries.Asked> started = new HashMap<>();
+
+        final BitSet awaited = new BitSet();
+        boolean awaitsSilentGroup;
+        long answerBytes;
+        long heldBytes;
+
+        @Nullable
+        Failure refusal;
+
+        Try(long frame, long time, Budget budget) {
+            this.frame = frame;
+            this.time = time;
+            this.budget = budget;
+        }
+    }
+
+    private final Leading leading;
+    private final Node node;
+    private final long after;
+    private final long deadlineAt;
+
+    /** At least what its group had sealed when the update arrived. */
+    private final long sealedOnArrival;
+
+    /** Until when it waits for any claim. */
+    private final long patientUntil;
+
+    private final List<Conclusion> used = new ArrayList<>();
+    private final Set<Question> missing = new LinkedHashSet<>();
+    private @Nullable Try current;
+    private List<Range> reads = List.of();
+
+    /** What its furthest lost try read. A new try may come to those rows only after its calls. */
+    private List<Range> lostReads = List.of();
+
+    private int conflicts;
+    private long triedAt;
+    private boolean claiming;
+
+    /** {@code after} is the stamp that the update depends on. */
+    Trial(Leading leading, long after, long deadlineAt) {
+        this(leading, after, deadlineAt, Long.MAX_VALUE);
+    }
+
+    Trial(Leading leading, long after, long deadlineAt, long sealedOnArrival) {
+        this.sealedOnArrival = sealedOnArrival;
+        this.leading = leading;
+        this.node = leading.node();
+        this.after = after;
+        this.deadlineAt = deadlineAt;
+        // It keeps time for its commit and a reply that a silent group holds up, but always waits for a quick chain.
+        long allowed = deadlineAt - node.now();
+        this.patientUntil =
+                node.now() + Math.max(allowed / 5, allowed - 2 * node.limits().micros(Limit.HOLD_MS));
+    }
+
+    boolean hasConflicted() {
+        return conflicts > 0;
+    }
+
+    long heldBytes() {
+        return current == null ? 0 : current.heldBytes;
+    }
+
+    long frame() {
+        return current == null ? Long.MAX_VALUE : current.frame;
+    }
+
+    /** Makes the update ready for this block, or returns null if it must wait for a later one. */
+    @Nullable
+    Ready attempt(Cut cut, Task.Maker maker) throws Refusal {
+        if (cut.stamp() <= after) {
+            return null;
+        }
+        if (!cut.admits(maker.subject())) {
+            return null;
+        }
+        if (current != null && (hasChanged(reads, current) || hasChanged(lostReads, current))) {
+            restart(cut);
+        }
+        if (current != null && wasOutrunByTheClock(current, cut)) {
+            begin(cut, cut.stamp(), cut.stamp());
+        }
+        if (current != null && current.refusal != null) {
+            throw new Refusal(current.refusal);
+        }
+        Ready ready = current != null && !current.outstanding.isEmpty() ? null : run(cut, maker);
+        // One that is ready claims for the rest of this block, so that the others of its frame get in behind it.
+        if (claiming && current != null) {
+            leading.claimants().add(this);
+            if (!current.awaitsSilentGroup) {
+                cut.claim(new Cut.Claim(reads, current.frame, current.awaited));
+                cut.claim(new Cut.Claim(lostReads, current.frame, current.awaited));
+            }
+        }
+        return ready;
+    }
+
+    /**
+     * Notes what its reads wait for, on the replica's thread and before a cut. A group that is down must not stop this one's
+     * updates. A slow one may delay those that conflict.
+     */
+    void noteAwaited() {
+        Try attempt = Objects.requireNonNull(current);
+        attempt.awaitsSilentGroup = mayAwait(attempt, leading.hold()::isSilent);
+        for (int group : node.topology().groupNumbers()) {
+            attempt.awaited.set(group, mayAwait(attempt, other -> other == group));
+        }
+    }
+
+    @Override
+    public @Nullable Result to(Question question) {
+        Conclusion known = current == null ? null : current.answers.get(question);
+        if (known == null) {
+            missing.add(question);
+            return null;
+        }
+        used.add(known);
+        return known.result();
+    }
+
+    private boolean hasChanged(List<Range> ranges, Try attempt) {
+        return leading.recentWrites().conflictWith(ranges, attempt.frame);
+    }
+
+    /** A jump of the cluster clock takes a frame out of every group's window, though a new one can be served. */
+    private boolean wasOutrunByTheClock(Try attempt, Cut cut) {
+        return attempt.refusal != null
+                && attempt.refusal.code() == Code.UNAVAILABLE
+                && cut.stamp() - attempt.frame > node.limits().micros(Limit.SNAPSHOT_WINDOW_MS);
+    }
+
+    private static boolean mayAwait(Try attempt, IntPredicate groups) {
+        return attempt.started.values().stream().anyMatch(asked -> asked.mayAwaitSilentGroup(groups));
+    }
+
+    private Ran execute(Cut cut, Task.Maker maker, long time) throws Refusal {
+        used.clear();
+        missing.clear();
+        Ran ran = cut.guarded(maker.subject(), () -> {
+            Task task = maker.make(cut.run().catalog(), node.limits());
+            return new Ran(task, cut.run().execute(task, time, this, node.limits()));
+        });
+        cut.count(ran.execution());
+        return ran;
+    }
+
+    private @Nullable Ready run(Cut cut, Task.Maker maker) throws Refusal {
+        long time = current == null ? cut.stamp() : current.time;
+        Ran ran = execute(cut, maker, time);
+        Task task = ran.task();
+        Execution execution = ran.execution();
+        if (execution.result() instanceof Failure failure && !failure.wasThrown()) {
+            cut.show(execution.logged());
+            throw new Refusal(failure);
+        }
+        if (used.isEmpty() && missing.isEmpty()) {
+            return unlessClaimed(cut, execution, time, null);
+        }
+        reads = execution.transaction().reads();
+        Try attempt = current != null ? current : begin(cut, firstFrame(cut), time);
+        if (hasChanged(reads, attempt)) {
+            restart(cut);
+            return run(cut, maker);
+        }
+        if (!missing.isEmpty()) {
+            missing.forEach(question -> ask(cut, attempt, task, question));
+            return null;
+        }
+        if (cut.stamp() <= attempt.frame || cut.stamp() < attempt.time) {
+            return null;
+        }
+        ReadFrame at = readFrame(attempt, task, execution);
+        return isInOrder(at, cut) ? unlessClaimed(cut, execution, time, at) : null;
+    }
+
+    /**
+     * Order at a stamp that this group sealed after the update had arrived means that its reads are fresh. That holds for this
+     * block, and often for the one before, whose words come a round sooner.
+     */
+    private long firstFrame(Cut cut) {
+        long previous = cut.previousStamp();
+        boolean suits = previous > sealedOnArrival
+                && previous > after
+                && !leading.recentWrites().conflictWith(reads, previous);
+        return suits ? previous : cut.stamp();
+    }
+
+    /** If it is not and never will be, this begins another try. */
+    private boolean isInOrder(ReadFrame at, Cut cut) {
+        Heights groups = new Heights(node.topology().groups());
+        groups.addAll(at.heights());
+        groups.add(node.group(), 0);
+        Verdict verdict = leading.frames().orders(at.frame(), groups);
+        if (verdict == Verdict.RUN) {
+            begin(cut, cut.stamp(), cut.stamp());
+        } else if (verdict == Verdict.WAIT) {
+            cut.afterRun(() -> leading.frames().seek(at.frame(), groups));
+        }
+        return verdict == Verdict.STAND;
+    }
+
+    private @Nullable Ready unlessClaimed(Cut cut, Execution execution, long time, @Nullable ReadFrame at) {
+        List<Result> answers = used.isEmpty()
+                ? List.of()
+                : used.stream().map(Conclusion::result).toList();
+        if (execution.result() instanceof Failure thrown) {
+            return new Ready(execution, new Inputs(time, at, answers, thrown));
+        }
+        long frame = at == null ? RecentWrites.NO_FRAME : at.frame();
+        if (cut.isClaimed(execution.transaction(), frame, claim -> yieldsTo(claim, at))) {
+            return null;
+        }
+        return new Ready(execution, new Inputs(time, at, answers, null));
+    }
+
+    /** Once its patience is spent, it waits only for groups that it has read itself: no other may make it late. */
+    private boolean yieldsTo(Cut.Claim claim, @Nullable ReadFrame at) {
+        return node.now() < patientUntil
+                || (at != null
+                        && claim.awaited().stream()
+                                .noneMatch(group ->
+                                        group != node.group() && at.heights().next(group) != group));
+    }
+
+    private void restart(Cut cut) {
+        conflicts++;
+        claiming |=
+                conflicts >= CONFLICTS_BEFORE_CLAIM || SPARE_TRIES * (node.now() - triedAt) > deadlineAt - node.now();
+        lostReads = reads.size() >= lostReads.size() ? reads : lostReads;
+        node.counters().increment(Counter.CONFLICTS);
+        begin(cut, cut.stamp(), cut.stamp());
+    }
+
+    private Try begin(Cut cut, long frame, long time) {
+        current = new Try(frame, time, Budget.of(node.limits()));
+        triedAt = node.now();
+        cut.wantSeal(frame);
+        return current;
+    }
+
+    private void ask(Cut cut, Try attempt, Task task, Question question) {
+        Shard shard = task.invocation().shard();
+        ServiceMethod method = task.invocation().method();
+        Trail trail = new Trail(
+                shard.asCaller(),
+                List.of(new Question(shard.name(), method.name(), new byte[0])),
+                method.readsOwnService() ? null : shard.name());
+        Terms terms = new Terms(attempt.frame, deadlineAt, trail, attempt.budget);
+        attempt.outstanding.add(question);
+        cut.afterRun(() -> attempt.started.put(
+                question,
+                leading.inquiries()
+                        .ask(
+                                question,
+                                terms,
+                                conclusion -> leading.turnstile()
+                                        .pass(() -> answered(attempt, task, question, conclusion)))));
+    }
+
+    private void answered(Try attempt, Task task, Question question, Conclusion conclusion) {
+        attempt.outstanding.remove(question);
+        attempt.started.remove(question);
+        if (conclusion.result() instanceof Failure failure && !failure.wasThrown()) {
+            attempt.refusal = failure;
+            return;
+        }
+        long bytes = conclusion.result().size();
+        if (attempt.answerBytes + bytes > mostAnswerBytes()) {
+            attempt.refusal = tooManyAnswers(task);
+        } else if (!leading.backlog().hasRoom(attempt.heldBytes, bytes)) {
+            attempt.refusal = new Failure(
+                    Code.OVERLOADED, "the leader has no room for the answers that " + pathOf(task) + " read");
+        } else {
+            attempt.answerBytes += bytes;
+            attempt.heldBytes += HeapBytes.of(bytes);
+            leading.backlog().add(HeapBytes.of(bytes));
+            attempt.answers.put(question, conclusion);
+        }
+    }
+
+    /** Adds up the reads as the update made them, however many of them were equal and ran once. */
+    private ReadFrame readFrame(Try attempt, Task task, Execution execution) throws Refusal {
+        Heights heights = new Heights(node.topology().groups());
+        Budget left = Budget.of(node.limits());
+        left.add(0, -execution.steps(), 0);
+        long answerBytes = 0;
+        for (Conclusion answer : used) {
+            heights.addAll(answer.heights());
+            left.add(
+                    -answer.spent().subReads(),
+                    -answer.spent().steps(),
+                    -answer.spent().bytes());
+            answerBytes += answer.result().size();
+        }
+        Limit overdrawn = left.overdrawn();
+        if (overdrawn != null) {
+            throw new Refusal(Budget.over(overdrawn, node.limits(), pathOf(task)));
+        }
+        if (answerBytes > mostAnswerBytes()) {
+            throw new Refusal(tooManyAnswers(task));
+        }
+        return new ReadFrame(attempt.frame, heights);
+    }
+
+    private long mostAnswerBytes() {
+        return ANSWER_VALUES * node.limits().get(Limit.VALUE_BYTES);
+    }
+
+    private Failure tooManyAnswers(Task task) {
+        return new Failure(
+                Code.OVER_BUDGET,
+                "the answers that " + pathOf(task) + " read come to more than " + ANSWER_VALUES + " times "
+                        + node.limits().describe(Limit.VALUE_BYTES));
+    }
+
+    private static String pathOf(Task task) {
+        return task.invocation().shard().name() + "."
+                + task.invocation().method().name();
+    }
+}

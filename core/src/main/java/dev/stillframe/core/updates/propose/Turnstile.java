@@ -1,0 +1,40 @@
+package dev.stillframe.core.updates.propose;
+
+import java.util.ArrayDeque;
+
+/**
+ * A leader's jobs, and all that they keep, belong to the service worker while a cut runs there. Whatever would touch them
+ * meanwhile waits here. That is only what has arrived during one run, which has a limit of time.
+ */
+final class Turnstile {
+    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private boolean lent;
+
+    boolean isLent() {
+        return lent;
+    }
+
+    int waitingCount() {
+        return waiting.size();
+    }
+
+    /** Runs something now if the replica's thread has the jobs, or else as soon as it does. */
+    void pass(Runnable action) {
+        if (lent) {
+            waiting.add(action);
+        } else {
+            action.run();
+        }
+    }
+
+    void lend() {
+        lent = true;
+    }
+
+    void takeBack() {
+        lent = false;
+        for (Runnable next = waiting.poll(); next != null; next = waiting.poll()) {
+            next.run();
+        }
+    }
+}

@@ -1,0 +1,214 @@
+package dev.stillframe.core.updates.reproduce;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's side, for one term: whom it asks to reproduce each block, and what their findings come to. It usually asks one
+ * follower, always the same, so that the others need run no code. A few blocks a second go to all, so that a replica which
+ * computes differently is found out.
+ */
+public final class Panel {
+    /** The most blocks that may await their findings. */
+    public static final int MOST_UNDECIDED = 16;
+
+    private static final long LEAST_PATIENCE_MICROS = 20_000;
+    private static final long ASK_AGAIN_MICROS = 50_000;
+
+    /** A slower finding counts as this slow. It may have waited for a lost message, which more patience would only prolong. */
+    private static final long SLOWEST_USUAL_MICROS = 50_000;
+
+    /** How long a dispute waits for a third replica. Meanwhile the group seals nothing. */
+    private static final long DISPUTE_MICROS = 400_000;
+
+    private static final int SAMPLE_BURST = 4;
+
+    /** A crowd's blocks are fuller, so its samples are this many times rarer. */
+    private static final int CROWD_FACTOR = 4;
+
+    /** What is to become of a block. */
+    public sealed interface Decision {}
+
+    public record Reproduced() implements Decision {}
+
+    /** Two followers agree with each other, and not with this leader. */
+    public record Outvoted() implements Decision {}
+
+    /** No replica can vouch for it. {@code update} is the index of the one to blame, if it is below their number. */
+    public record Unsettled(int update, Cause cause) implements Decision {}
+
+    public enum Cause {
+        STALLED,
+        ALL_DIFFER,
+        NO_THIRD_REPLICA
+    }
+
+    /** One block's findings. */
+    private static final class Hearing {
+        final Proposal proposal;
+        final long openedAt;
+        final Map<Integer, Finding> against = new TreeMap<>();
+        long askAgainAt;
+        int rounds;
+        long disputedAt;
+        boolean reproduced;
+
+        Hearing(Proposal proposal, long openedAt) {
+            this.proposal = proposal;
+            this.openedAt = openedAt;
+        }
+    }
+
+    private final Node node;
+    private final ArrayDeque<Hearing> open = new ArrayDeque<>();
+
+    /** The follower that is asked for every block. At first it is the next in line to lead, which keeps that one warm. */
+    private int usual;
+
+    private long usualMicros;
+    private long samplesSpentUntil;
+
+    public Panel(Node node) {
+        this.node = node;
+        int voting = node.topology().voting();
+        int next = (node.settings().replica() + 1) % voting;
+        this.usual = IntStream.range(0, voting - 1)
+                .map(step -> (next + step) % voting)
+                .filter(replica -> !isReader(replica))
+                .findFirst()
+                .orElse(next);
+    }
+
+    /** Blocks are given in order, and decided in order. */
+    public void ask(Proposal proposal, boolean crowded) {
+        var hearing = new Hearing(proposal, node.now());
+        hearing.askAgainAt = node.now() + patienceMicros(proposal);
+        open.add(hearing);
+        // Whoever is asked needs the blocks before, so a sample waits until those are in the log.
+        boolean sampled = open.size() == 1 && takeSample(crowded);
+        for (int replica = 0; replica < node.topology().voting(); replica++) {
+            if (replica == usual || sampled || node.limits().get(Limit.REPRODUCE_ALL_MS) == 0) {
+                send(replica, hearing);
+            }
+        }
+    }
+
+    public void receive(int replica, Finding finding) {
+        for (Hearing hearing : open) {
+            if (!hearing.reproduced && Arrays.equals(hearing.proposal.digest(), finding.digest())) {
+                record(hearing, replica, finding);
+            }
+        }
+    }
+
+    /** Decides the oldest block and forgets it, or returns null if it is too early. */
+    public @Nullable Decision decide() {
+        Hearing hearing = open.element();
+        Decision decision = decisionOf(hearing);
+        if (decision != null) {
+            open.remove();
+        } else if (node.timers().isDue(hearing.askAgainAt)) {
+            askAll(hearing);
+        }
+        return decision;
+    }
+
+    /** The followers whose findings it waits for, a bit for each. */
+    public int reproducers() {
+        return open.isEmpty() || open.element().rounds == 0 ? 1 << usual : -1;
+    }
+
+    /** Forgets every block. */
+    public void clear() {
+        open.clear();
+    }
+
+    private void record(Hearing hearing, int replica, Finding finding) {
+        if (finding.kind() == Finding.Kind.SAME) {
+            hearing.reproduced = true;
+            usual = hearing.rounds > 0 || (isReader(usual) && !isReader(replica)) ? replica : usual;
+            usualMicros += (Math.min(node.now() - hearing.openedAt, SLOWEST_USUAL_MICROS) - usualMicros) / 8;
+        } else if (hearing.against.putIfAbsent(replica, finding) == null && hearing.against.size() == 1) {
+            node.counters().increment(Counter.DISPUTES);
+            hearing.disputedAt = node.now();
+            hearing.askAgainAt = node.now();
+        }
+    }
+
+    private @Nullable Decision decisionOf(Hearing hearing) {
+        if (hearing.reproduced || node.topology().voting() == 1) {
+            return new Reproduced();
+        }
+        if (hearing.against.isEmpty()) {
+            return null;
+        }
+        Set<List<Long>> outcomes = new HashSet<>();
+        int first = Integer.MAX_VALUE;
+        for (Finding finding : hearing.against.values()) {
+            if (finding.kind() == Finding.Kind.STALLED) {
+                return new Unsettled(finding.update(), Cause.STALLED);
+            }
+            if (!outcomes.add(List.of((long) finding.update(), finding.own()))) {
+                return new Outvoted();
+            }
+            first = Math.min(first, finding.update());
+        }
+        boolean allHeard = hearing.against.size() >= node.topology().voting() - 1;
+        return allHeard || node.timers().isDue(hearing.disputedAt + DISPUTE_MICROS)
+                ? new Unsettled(first, outcomes.size() > 1 ? Cause.ALL_DIFFER : Cause.NO_THIRD_REPLICA)
+                : null;
+    }
+
+    /** Sends the later blocks too, or each would wait out its own patience in turn. */
+    private void askAll(Hearing oldest) {
+        long waitMicros = (ASK_AGAIN_MICROS + transitMicros(oldest.proposal)) << Math.min(oldest.rounds, 2);
+        for (Hearing hearing : open) {
+            hearing.rounds++;
+            hearing.askAgainAt = node.now() + waitMicros;
+            for (int replica = 0; replica < node.topology().voting(); replica++) {
+                if (!hearing.against.containsKey(replica)) {
+                    send(replica, hearing);
+                }
+            }
+        }
+        node.timers().wakeAt(oldest.askAgainAt);
+    }
+
+    private void send(int replica, Hearing hearing) {
+        if (replica != node.settings().replica()) {
+            node.send(node.sibling(replica), hearing.proposal);
+        }
+    }
+
+    /** A reader's cores are for reads, and every reply in the cluster would wait for them. */
+    private boolean isReader(int replica) {
+        return node.topology().isReader(node.sibling(replica));
+    }
+
+    private long patienceMicros(Proposal proposal) {
+        return Math.max(LEAST_PATIENCE_MICROS, 3 * usualMicros) + transitMicros(proposal);
+    }
+
+    private static long transitMicros(Proposal proposal) {
+        return proposal.commands().length / 8;
+    }
+
+    private boolean takeSample(boolean crowded) {
+        long costMicros = node.limits().micros(Limit.REPRODUCE_ALL_MS);
+        if (samplesSpentUntil > node.now() + (SAMPLE_BURST - 1) * costMicros) {
+            return false;
+        }
+        samplesSpentUntil = Math.max(samplesSpentUntil, node.now()) + (crowded ? CROWD_FACTOR : 1) * costMicros;
+        return true;
+    }
+}

@@ -1,0 +1,45 @@
+package dev.stillframe.core.updates.reproduce;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.runtime.link.LinkMessage;
+import dev.stillframe.core.runtime.link.Tag;
+import dev.stillframe.core.updates.block.Commands;
+
+/**
+ * A leader asks a follower to reproduce a block.
+ *
+ * @param previous the digest of the block before
+ * @param digest the leader's outcome
+ * @param checks each update's {@link Execution#check}, or 0 if the leader failed it without a run
+ * @param commands encoded {@link Commands}
+ */
+public record Proposal(long height, long term, byte[] previous, byte[] digest, int[] checks, byte[] commands)
+        implements LinkMessage {
+    public static Proposal of(Header header, Commands commands, int[] checks) {
+        return new Proposal(
+                header.height(),
+                header.term(),
+                header.previous(),
+                header.digest(),
+                checks,
+                commands.write(new Encoder(1024)).toBytes());
+    }
+
+    public static Proposal read(Decoder in) {
+        return new Proposal(
+                in.varint(), in.varint(), in.raw(Sha256.BYTES), in.raw(Sha256.BYTES), in.ints(), in.bytes());
+    }
+
+    @Override
+    public Tag tag() {
+        return Tag.PROPOSAL;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.varint(height).varint(term).raw(previous).raw(digest).ints(checks).bytes(commands);
+    }
+}

@@ -1,0 +1,188 @@
+package dev.stillframe.core.updates.reproduce;
+
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.group.work.Guard;
+import dev.stillframe.core.group.work.ServiceJobs;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.BlockRun;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A follower's side: it runs the proposals that it is sent, one at a time, and tells their leader how they came out. A
+ * block that it computed differently, and that reaches the log all the same, was reproduced by another replica. So this one
+ * is outvoted.
+ */
+public final class Reproducer {
+    private static final int MOST_KEPT = 2 * Panel.MOST_UNDECIDED;
+
+    /** A proposal that waits, runs, or has ended. */
+    private static final class Case {
+        final int leader;
+        final long height;
+        final byte[] digest;
+
+        @Nullable
+        Proposal waiting;
+
+        Rerun.@Nullable Ended ended;
+
+        Case(int leader, Proposal proposal) {
+            this.leader = leader;
+            this.height = proposal.height();
+            this.digest = proposal.digest();
+            this.waiting = proposal;
+        }
+
+        BlockRun.@Nullable Finished outcome() {
+            return ended == null ? null : ended.outcome();
+        }
+    }
+
+    private final Node node;
+    private final Ledger ledger;
+    private final Catalogs catalogs;
+    private final ServiceJobs jobs;
+
+    /** In order of arrival, and all of the newest term that has been heard of. */
+    private final List<Case> cases = new ArrayList<>();
+
+    private long term;
+    private boolean running;
+    private boolean outvoted;
+
+    public Reproducer(Node node, Ledger ledger, Catalogs catalogs, ServiceJobs jobs) {
+        this.node = node;
+        this.ledger = ledger;
+        this.catalogs = catalogs;
+        this.jobs = jobs;
+    }
+
+    public void receive(int leader, Proposal proposal) {
+        if (proposal.term() > term) {
+            term = proposal.term();
+            cases.clear();
+        }
+        Case known = find(proposal.digest());
+        if (known != null && known.ended != null) {
+            node.send(leader, known.ended.finding());
+        } else if (known == null && proposal.term() == term) {
+            cases.add(new Case(leader, proposal));
+            if (cases.size() > MOST_KEPT) {
+                cases.removeFirst();
+            }
+        }
+    }
+
+    public boolean isOutvoted() {
+        return outvoted;
+    }
+
+    /** Forgets all that it has computed, since the state is being replaced. */
+    public void reset() {
+        cases.clear();
+        outvoted = false;
+    }
+
+    /** Call it after the ledger has caught up with the log. */
+    public void turn() {
+        if (cases.isEmpty()) {
+            return;
+        }
+        cases.removeIf(this::isOver);
+        // What the leader waits for comes before what another replica has settled already.
+        for (int i = 0; i < cases.size() && !running; i++) {
+            startIfReady(cases.get(i), cases.get(i).height > ledger.tip().height());
+        }
+        for (int i = 0; i < cases.size() && !running; i++) {
+            startIfReady(cases.get(i), true);
+        }
+    }
+
+    private boolean isOver(Case each) {
+        if (each.height > ledger.tip().height()) {
+            return false;
+        }
+        AppliedBlock logged = ledger.atHeight(each.height);
+        if (logged == null || !Arrays.equals(logged.digest(), each.digest)) {
+            // An entry of an earlier term may yet be replaced by this one.
+            return logged == null || logged.header().term() >= term;
+        }
+        if (each.ended == null) {
+            return each.height == ledger.oldest().height();
+        }
+        BlockRun.Finished own = each.outcome();
+        if (own != null) {
+            logged.take(own.outcome());
+        }
+        outvoted |= each.ended.finding().kind() == Finding.Kind.DIFFERENT;
+        return true;
+    }
+
+    private void startIfReady(Case next, boolean wanted) {
+        Proposal proposal = next.waiting;
+        AppliedBlock previous = proposal == null || !wanted ? null : blockBefore(proposal);
+        if (proposal == null || previous == null) {
+            return;
+        }
+        Snapshot state = previous.state();
+        Catalog catalog = proposal.checks().length == 0 ? Catalog.EMPTY : catalogs.of(state);
+        if (catalog == null) {
+            return;
+        }
+        next.waiting = null;
+        var rerun = new Rerun(node.settings(), proposal, previous, catalog);
+        running = true;
+        jobs.submit(new ServiceJobs.Job<Rerun.Ended>() {
+            @Override
+            public Rerun.Ended run(Guard guard) {
+                return rerun.run(guard);
+            }
+
+            @Override
+            public void done(Rerun.Ended ended) {
+                running = false;
+                next.ended = ended;
+                node.counters().increment(Counter.BLOCKS_REPRODUCED);
+                node.send(next.leader, ended.finding());
+            }
+
+            @Override
+            public void stalled() {
+                done(rerun.stalled());
+            }
+
+            /** The leader finished in time, and this machine may be slower or colder. */
+            @Override
+            public int patience() {
+                return 2;
+            }
+        });
+    }
+
+    private @Nullable AppliedBlock blockBefore(Proposal proposal) {
+        Case own = find(proposal.previous());
+        BlockRun.Finished computed = own == null ? null : own.outcome();
+        if (computed != null) {
+            return computed.applied();
+        }
+        AppliedBlock logged = ledger.atHeight(proposal.height() - 1);
+        return logged != null && Arrays.equals(logged.digest(), proposal.previous()) ? logged : null;
+    }
+
+    private @Nullable Case find(byte[] digest) {
+        for (Case each : cases) {
+            if (Arrays.equals(each.digest, digest)) {
+                return each;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,76 @@
+package dev.stillframe.core.updates.reproduce;
+
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.work.Guard;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.updates.block.BlockRun;
+import dev.stillframe.core.updates.block.Commands;
+import dev.stillframe.core.updates.block.Execution;
+import dev.stillframe.core.updates.block.Item;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a proposal's commands, on the service worker. */
+final class Rerun {
+    /** {@code outcome} is null unless the finding is that it is the same. */
+    record Ended(Finding finding, BlockRun.@Nullable Finished outcome) {}
+
+    private final Proposal proposal;
+    private final Settings settings;
+    private final AppliedBlock previous;
+    private final Catalog catalog;
+    private int update;
+
+    /** {@code previous} must have its state. */
+    Rerun(Settings settings, Proposal proposal, AppliedBlock previous, Catalog catalog) {
+        this.proposal = proposal;
+        this.settings = settings;
+        this.previous = previous;
+        this.catalog = catalog;
+    }
+
+    Ended run(Guard guard) {
+        Commands commands = Commands.read(new Decoder(proposal.commands()));
+        var run = new BlockRun(settings, previous, proposal.term(), commands, catalog);
+        for (Item item : commands.items()) {
+            if (!(item instanceof Item.Update next)) {
+                run.apply(item);
+                continue;
+            }
+            int expected = proposal.checks()[update];
+            Execution execution = expected == 0 ? null : execute(run, next, guard);
+            int check = execution == null ? 0 : execution.check();
+            if (check != expected) {
+                return new Ended(finding(Finding.Kind.DIFFERENT, check), null);
+            }
+            run.commit(next, execution);
+            update++;
+        }
+        BlockRun.Finished finished = run.finish();
+        byte[] digest = finished.applied().digest();
+        return Arrays.equals(digest, proposal.digest())
+                ? new Ended(finding(Finding.Kind.SAME, 0), finished)
+                : new Ended(finding(Finding.Kind.DIFFERENT, new Decoder(digest).i64()), null);
+    }
+
+    Ended stalled() {
+        return new Ended(finding(Finding.Kind.STALLED, 0), null);
+    }
+
+    private static @Nullable Execution execute(BlockRun run, Item.Update item, Guard guard) {
+        try {
+            return guard.run(item.subject(), run.catalog(), () -> Optional.ofNullable(run.runAgain(item)))
+                    .orElse(null);
+        } catch (Refusal e) {
+            throw new IllegalStateException("running again refuses nothing", e);
+        }
+    }
+
+    private Finding finding(Finding.Kind kind, long own) {
+        return new Finding(proposal.digest(), kind, update, own);
+    }
+}

@@ -1,0 +1,171 @@
+package dev.stillframe.core.updates.submit;
+
+import dev.stillframe.core.app.InvalidApplication;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.call.Json;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.frame.Tokens;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deploys an application in two rounds. Every group stores the jar first, because any node may have to run a release
+ * as soon as one group has activated it.
+ */
+public final class Deployer {
+    private static final long ROUND_MICROS = 30_000_000;
+
+    private final Node node;
+    private final Submissions submissions;
+    private final Tokens tokens;
+
+    public Deployer(Node node, Submissions submissions, Tokens tokens) {
+        this.node = node;
+        this.submissions = submissions;
+        this.tokens = tokens;
+    }
+
+    private record Checked(@Nullable Release release, String problem) {}
+
+    public void deploy(byte[] jar, int spread, ToIntFunction<String> spreadOf, Consumer<Response> done) {
+        boolean same = spread == Release.SAME_SPREAD;
+        if (!same && (spread < 1 || spread > Release.MAX_SPREAD)) {
+            done.accept(new Failure(Code.BAD_REQUEST, "the spread must be from 1 to " + Release.MAX_SPREAD));
+            return;
+        }
+        node.host().bulkWorker().submit(() -> check(jar, same ? 1 : spread), checked -> {
+            node.timers().refresh();
+            Release release = checked.release();
+            if (release == null) {
+                done.accept(new Failure(Code.BAD_REQUEST, checked.problem()));
+                return;
+            }
+            if (same && spreadOf.applyAsInt(release.application()) > 1) {
+                deploy(jar, spreadOf.applyAsInt(release.application()), spreadOf, done);
+                return;
+            }
+            spread(release, jar, done);
+        });
+    }
+
+    /** Brings a new group up to the releases that a state runs, since deployments that it did not hear of have left it out. */
+    public void equip(int group, Rows state, Consumer<Response> done) {
+        equip(group, Deployment.of(state.get(Deployment.key())).releases(), state, done);
+    }
+
+    private void equip(int group, List<Release> releases, Rows state, Consumer<Response> done) {
+        if (releases.isEmpty()) {
+            done.accept(new Answer(Json.object(out -> out.writeStringField("result", Topology.groupName(group)))));
+            return;
+        }
+        Release release = releases.getFirst();
+        install(List.of(group), release, Objects.requireNonNull(state.get(Jars.key(release))), response -> {
+            if (response instanceof Answer) {
+                equip(group, releases.subList(1, releases.size()), state, done);
+            } else {
+                done.accept(response);
+            }
+        });
+    }
+
+    /** It starts again if the groups have changed meanwhile. */
+    private void spread(Release release, byte[] jar, Consumer<Response> done) {
+        List<Integer> groups = node.topology().groupNumbers();
+        install(groups, release, jar, response -> {
+            if (groups.equals(node.topology().groupNumbers())) {
+                done.accept(response);
+            } else {
+                spread(release, jar, done);
+            }
+        });
+    }
+
+    private void install(List<Integer> groups, Release release, byte[] jar, Consumer<Response> done) {
+        tell(groups, new Command.Install(release, jar), 0, (failures, installed) -> {
+            if (failures.isEmpty()) {
+                activate(groups, release, installed, done);
+            } else {
+                done.accept(failures.getFirst());
+            }
+        });
+    }
+
+    /** Deletes what deployments have left of a table or a service, in whichever groups have some. */
+    public void drop(String name, Consumer<Response> done) {
+        List<Integer> groups = node.topology().groupNumbers();
+        tell(groups, new Command.Drop(name), 0, (failures, _) -> {
+            if (failures.stream().anyMatch(failure -> failure.code() != Code.NOT_FOUND)) {
+                done.accept(new Failure(
+                        Code.OUTCOME_UNKNOWN, "not every group has finished with " + name + ", so drop it again"));
+            } else if (failures.size() == groups.size()) {
+                done.accept(failures.getFirst());
+            } else {
+                done.accept(new Answer(Json.object(out -> out.writeStringField("result", name))));
+            }
+        });
+    }
+
+    private void activate(List<Integer> groups, Release release, long installed, Consumer<Response> done) {
+        tell(
+                groups,
+                new Command.Activate(release),
+                installed,
+                (failures, activated) -> done.accept(
+                        failures.isEmpty()
+                                ? answer(release, activated)
+                                : new Failure(
+                                        Code.OUTCOME_UNKNOWN,
+                                        "only some groups may run the new release, so deploy again: "
+                                                + failures.getFirst().message())));
+    }
+
+    private Checked check(byte[] jar, int spread) {
+        try {
+            return new Checked(new Release(node.host().load(jar, spread).name(), Release.versionOf(jar), spread), "");
+        } catch (InvalidApplication e) {
+            return new Checked(null, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Submits a command to some groups, and goes on with their failures and latest stamp once all have replied. */
+    private void tell(List<Integer> groups, Command command, long after, BiConsumer<List<Failure>, Long> then) {
+        List<Long> stamps = new ArrayList<>();
+        List<Failure> failures = new ArrayList<>();
+        for (int group : groups) {
+            submissions.submit(group, command, after, node.now() + ROUND_MICROS, (response, stamp) -> {
+                stamps.add(stamp);
+                if (response instanceof Failure failure) {
+                    failures.add(failure);
+                }
+                if (stamps.size() == groups.size()) {
+                    then.accept(failures, Collections.max(stamps));
+                }
+            });
+        }
+    }
+
+    private Answer answer(Release release, long stamp) {
+        return new Answer(Json.object(out -> {
+            out.writeObjectFieldStart("result");
+            out.writeStringField("application", release.application());
+            out.writeStringField("version", release.version());
+            out.writeEndObject();
+            tokens.writeJson(new Heights(0), stamp, out);
+        }));
+    }
+}

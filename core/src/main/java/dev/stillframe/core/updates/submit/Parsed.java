@@ -1,0 +1,78 @@
+package dev.stillframe.core.updates.submit;
+
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Invocation;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.run.Arguments;
+import dev.stillframe.core.group.work.Subject;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Request;
+import java.util.HexFormat;
+
+/**
+ * What a node has made of a client's update, so that its leader need not.
+ *
+ * @param code names the code that made this. A leader that runs other code parses the update again
+ * @param argument as the method's codec stores it
+ * @param typed a short hash of the call as it came, if it has an idempotency key
+ * @param understood the same of the call with its stored argument
+ */
+public record Parsed(String shard, int group, long code, byte[] argument, long typed, long understood) {
+    /** This runs the constructors of the service's records, so it is for a thread that may run service code. */
+    public static Parsed of(Request request, Catalog catalog, Limits limits, int nearGroup) throws Refusal {
+        Invocation bound = Arguments.bind(request, catalog, limits, nearGroup);
+        Shard shard = bound.shard();
+        byte[] argument = Arguments.convert(
+                shard, limits, Code.BAD_REQUEST, () -> bound.method().argument().toBytes(bound.argument()));
+        boolean keyed = request.idempotencyKey() != null;
+        return new Parsed(
+                shard.name(),
+                shard.group(),
+                codeOf(shard),
+                argument,
+                keyed ? typedHash(request) : 0,
+                keyed ? hash(request, argument) : 0);
+    }
+
+    public static Subject subjectOf(Request request) {
+        return new Subject(request.service(), request.method(), request.argument());
+    }
+
+    public static long typedHash(Request request) {
+        return hash(request, request.argument());
+    }
+
+    static Parsed read(Decoder in) {
+        return new Parsed(in.string(), in.below(Topology.MOST_GROUPS), in.i64(), in.bytes(), in.i64(), in.i64());
+    }
+
+    void write(Encoder out) {
+        out.string(shard).varint(group).i64(code).bytes(argument).i64(typed).i64(understood);
+    }
+
+    /** Whether this catalog would make the same of the update. */
+    public boolean holdsFor(Catalog catalog) throws Refusal {
+        Shard own = catalog.shard(shard);
+        return own.group() == group && codeOf(own) == code;
+    }
+
+    private static long codeOf(Shard shard) {
+        return HexFormat.fromHexDigitsToLong(shard.placement().release().version(), 0, 16)
+                + shard.placement().shardsOf(shard.service()).size();
+    }
+
+    private static long hash(Request request, byte[] text) {
+        return new Decoder(Sha256.of(new Encoder()
+                        .string(request.caller())
+                        .string(request.method())
+                        .raw(text)
+                        .toBytes()))
+                .i64();
+    }
+}

@@ -1,0 +1,375 @@
+package dev.stillframe.core.updates.submit;
+
+import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.frame.Horizon;
+import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.frame.Tokens;
+import dev.stillframe.core.runtime.link.Route;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.Identity;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commands that this node has sent to leaders. Each goes again to every new leader until it is settled, and its
+ * receipt keeps it from running twice, so a change of leader costs a client time only.
+ */
+public final class Submissions {
+    /** Hears how a command ended, and the stamp of its block, or 0. */
+    @FunctionalInterface
+    public interface Done {
+        void settled(Response response, long stamp);
+    }
+
+    private static final long RESEND_MICROS = 100_000;
+    private static final long REVIEW_MICROS_EACH = 2;
+    private static final long PROBE_MICROS = 25_000;
+    private static final long SHUN_MICROS = 200_000;
+
+    /** In a crowd, a leader gets each node's updates together, this long before the tick at which it would cut them anyway. */
+    private static final long LEAD_MICROS = 5_000;
+
+    /** So many are worth a batch at any time, and would keep a leader busy past its tick. */
+    private static final int BATCH = 128;
+
+    private static final int METHOD_SLOTS = 4096;
+
+    private static final class Submission {
+        final long number;
+        final int group;
+        final Command command;
+        final long after;
+        final long deadlineAt;
+        final Done done;
+        Identity.@Nullable Attempt attempt;
+        long term;
+        int sends;
+        long retryAt;
+        boolean excused;
+        boolean redirected;
+
+        /** Whether the copy sent in {@link #term} may be in the log. */
+        boolean inDoubt;
+
+        boolean earlierInDoubt;
+
+        Submission(long number, int group, Command command, long after, long deadlineAt, Done done) {
+            this.number = number;
+            this.group = group;
+            this.command = command;
+            this.after = after;
+            this.deadlineAt = deadlineAt;
+            this.done = done;
+        }
+    }
+
+    private final Node node;
+    private final Tokens tokens;
+    private final Leaders leaders;
+    private final Horizon horizon;
+
+    private final Map<Long, Submission> open = new LinkedHashMap<>();
+    private final List<Submission> unsent = new ArrayList<>();
+    private final List<Submission> urgent = new ArrayList<>();
+
+    /** Whether a method called reads when it last ran. Two that share a slot cost only time. */
+    private final BitSet callsReads = new BitSet(METHOD_SLOTS);
+
+    private final int[] counts;
+    private final long[] settledAt;
+    private final long[] shunnedUntil;
+    private final long[] probeAt;
+
+    /** Until then, no command needs anything unless a leader changes. */
+    private long reviewAt = Long.MAX_VALUE;
+
+    /** Some command has no leader to wait for, and is looked at in every turn. */
+    private boolean adrift;
+
+    private long reviewedLeaders;
+    private long sendAt;
+    private long nextNumber;
+    private long bytes;
+    private int rotation;
+
+    public Submissions(Node node, Tokens tokens, Leaders leaders, Horizon horizon) {
+        this.node = node;
+        this.tokens = tokens;
+        this.leaders = leaders;
+        this.horizon = horizon;
+        this.nextNumber = node.host().random().nextLong();
+        this.counts = new int[node.settings().groupRoom()];
+        this.settledAt = new long[counts.length];
+        this.shunnedUntil = new long[node.settings().nodeRoom()];
+        this.probeAt = new long[node.settings().groupRoom()];
+    }
+
+    /** {@code done} is called once, by the deadline. */
+    public void submit(int group, Command command, long after, long deadlineAt, Done done) {
+        hold(command.bytes());
+        var submission = new Submission(nextNumber++, group, command, after, deadlineAt, done);
+        open.put(submission.number, submission);
+        counts[group]++;
+        if (command instanceof Command.Call call && callsReads.get(slotOf(call))) {
+            // If it comes before the last block is sealed, its reads can take that block's frame.
+            urgent.add(submission);
+            return;
+        }
+        long waitMicros = command instanceof Command.Call ? microsToGather(deadlineAt) : 0;
+        sendAt = unsent.isEmpty() ? node.now() + waitMicros : Math.min(sendAt, node.now() + waitMicros);
+        unsent.add(submission);
+    }
+
+    public int count() {
+        return open.size();
+    }
+
+    public long count(int group) {
+        return counts[group];
+    }
+
+    public long bytes(int group) {
+        return open.values().stream()
+                .filter(submission -> submission.group == group)
+                .mapToLong(submission -> submission.command.bytes())
+                .sum();
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+
+    public void receive(Settled settled) {
+        Submission submission = open.get(settled.attempt().number());
+        if (submission != null && (settled.stamp() > 0 || settled.term() == submission.term)) {
+            settledAt[submission.group] = node.now();
+            if (settled.place() != null && submission.command instanceof Command.Call call) {
+                callsReads.set(slotOf(call), settled.place().reads() != null);
+            }
+            if (node.topology().hasGroup(settled.movedTo())) {
+                sendOn(settled.attempt().number(), submission, settled.movedTo());
+            } else {
+                end(settled.attempt().number(), settled.reply(tokens), settled.stamp());
+            }
+        }
+    }
+
+    /**
+     * Makes a new attempt in the group that a shard has moved to. The old group keeps the receipts of attempts, so none has run
+     * there. Those of idempotency keys went with the shard, so only the new group can tell.
+     */
+    private void sendOn(long number, Submission old, int group) {
+        var next = new Submission(nextNumber++, group, old.command, old.after, old.deadlineAt, old.done);
+        next.earlierInDoubt =
+                old.command instanceof Command.Call call && call.request().idempotencyKey() != null;
+        open.remove(number);
+        open.put(next.number, next);
+        counts[old.group]--;
+        counts[group]++;
+        adrift = true;
+    }
+
+    public void receive(Redirect redirect) {
+        leaders.learn(redirect.leader(), redirect.leaderTerm());
+        Submission submission = open.get(redirect.attempt().number());
+        if (submission != null && redirect.term() > 0 && redirect.term() == submission.term) {
+            submission.redirected = true;
+            adrift = true;
+            submission.inDoubt &= !redirect.neverProposed();
+        }
+    }
+
+    /** Has a group commit a block, and gives null or why it did not. */
+    public void barrier(int group, long deadlineAt, Consumer<@Nullable Failure> done) {
+        submit(
+                group,
+                new Command.Barrier(),
+                0,
+                deadlineAt,
+                (response, _) -> done.accept(
+                        response instanceof Failure failure ? new Failure(Code.UNAVAILABLE, failure.message()) : null));
+    }
+
+    /** A command sent to a dead leader would stay in doubt until the next is elected, so none is for a while. */
+    public void linkDown(int peer) {
+        shunnedUntil[peer] = node.now() + SHUN_MICROS;
+    }
+
+    public void turn() {
+        if (!urgent.isEmpty()) {
+            flush(urgent);
+        }
+        if (!unsent.isEmpty() && (unsent.size() >= BATCH || node.timers().isDue(sendAt))) {
+            flush(unsent);
+        }
+        if (!open.isEmpty()
+                && (adrift
+                        || leaders.version() != reviewedLeaders
+                        || node.timers().isDue(reviewAt))) {
+            reviewedLeaders = leaders.version();
+            reviewAt = Long.MAX_VALUE;
+            adrift = false;
+            unsent.clear();
+            List.copyOf(open.values()).forEach(this::review);
+            // A review of thousands must not be all that an overloaded node does.
+            reviewAt = Math.max(reviewAt, node.now() + REVIEW_MICROS_EACH * open.size());
+            node.timers().wakeAt(reviewAt);
+        }
+    }
+
+    private void flush(List<Submission> waiting) {
+        List<Submission> due = List.copyOf(waiting);
+        waiting.clear();
+        due.forEach(this::review);
+    }
+
+    private static int slotOf(Command.Call call) {
+        int hash = 31 * call.request().service().hashCode()
+                + call.request().method().hashCode();
+        return Math.floorMod(hash, METHOD_SLOTS);
+    }
+
+    private long microsToGather(long deadlineAt) {
+        long interval = horizon.blockIntervalMicros();
+        boolean gathers = horizon.isCrowded() && deadlineAt - node.now() > 4 * interval;
+        long untilTick = interval - node.clock().now() % interval;
+        // Those that just missed the first batch go in a second. Any later would likely miss the tick too.
+        long lead = untilTick >= LEAD_MICROS
+                ? LEAD_MICROS
+                : untilTick >= LEAD_MICROS / 2 ? LEAD_MICROS / 2 : LEAD_MICROS - interval;
+        return gathers && interval >= 2 * LEAD_MICROS ? untilTick - lead : 0;
+    }
+
+    private void review(Submission submission) {
+        if (submission.deadlineAt <= node.now() || !node.topology().hasGroup(submission.group)) {
+            end(submission.number, timedOut(submission), 0);
+            return;
+        }
+        if (node.clock().isSet() && pursue(submission)) {
+            reviewAt = Math.min(reviewAt, Math.min(submission.retryAt, submission.deadlineAt));
+        } else {
+            adrift = true;
+        }
+        node.timers().wakeAt(submission.deadlineAt);
+    }
+
+    /** Returns whether the command is now with the leader of the newest term. */
+    private boolean pursue(Submission submission) {
+        if (submission.attempt == null) {
+            long expires = node.clock().now() + submission.deadlineAt - node.now() + Identity.Attempt.SLACK_MICROS;
+            submission.attempt = new Identity.Attempt(expires, submission.number);
+        }
+        long term = leaders.term(submission.group);
+        int leader = leaders.node(submission.group);
+        if (term > submission.term && node.timers().isDue(shunnedUntil[leader])) {
+            submission.earlierInDoubt |= submission.inDoubt;
+            submission.inDoubt = true;
+            submission.redirected = false;
+            submission.term = term;
+            submission.sends = 0;
+            send(submission, submission.attempt, leader);
+        } else if (term != submission.term || term == 0 || submission.redirected) {
+            probe(submission.group, submission.attempt);
+            return false;
+        } else if (node.timers().isDue(submission.retryAt) && !excuse(submission)) {
+
+            send(submission, submission.attempt, leader);
+            probe(submission.group, submission.attempt);
+        }
+        return true;
+    }
+
+    /** A busy leader that is settling other commands is slow, not gone, and second copies would only make it slower. */
+    private boolean excuse(Submission submission) {
+        if (submission.excused || !horizon.isCrowded() || node.now() - settledAt[submission.group] >= RESEND_MICROS) {
+            return false;
+        }
+        submission.excused = true;
+        submission.retryAt = node.now() + 2 * RESEND_MICROS;
+        node.timers().wakeAt(submission.retryAt);
+        return true;
+    }
+
+    private void send(Submission submission, Identity.Attempt attempt, int leader) {
+        // The leader gives up a little sooner, so that its refusal, which is certain, beats this node's doubt.
+        long left = submission.deadlineAt - node.now();
+        long allowed = left - Math.min(left / 4, RESEND_MICROS);
+        Route route = routeTo(leader);
+        node.outbox()
+                .send(
+                        route,
+                        new Forward(
+                                attempt,
+                                submission.term,
+                                submission.earlierInDoubt,
+                                submission.after,
+                                allowed,
+                                wayBack(route),
+                                submission.command));
+        submission.retryAt =
+                node.now() + (RESEND_MICROS << Math.min(submission.sends++, 2)) + submission.command.bytes() / 8;
+        node.timers().wakeAt(submission.retryAt);
+    }
+
+    private void probe(int group, Identity.Attempt attempt) {
+        if (node.timers().isDue(probeAt[group])) {
+            probeAt[group] = node.now() + PROBE_MICROS;
+            node.timers().wakeAt(probeAt[group]);
+            int replica = node.host().random().nextInt(node.topology().voting());
+            Route route = routeTo(node.topology().node(group, replica));
+            node.outbox().send(route, new Forward(attempt, 0, false, 0, 0, wayBack(route), new Command.Barrier()));
+        }
+    }
+
+    /** A replica that its own group reaches slowly, or not at all, goes there by way of another group's leader. */
+    private Route routeTo(int target) {
+        Topology topology = node.topology();
+        List<Integer> groups = topology.groupNumbers();
+        if (groups.size() == 1
+                || !topology.areSiblings(target, node.self())
+                || target == node.self()
+                || horizon.isInTouch()) {
+            return Route.direct(target);
+        }
+        rotation = (rotation + 1) % (groups.size() - 1);
+        return new Route(
+                target, leaders.node(groups.get((groups.indexOf(node.group()) + 1 + rotation) % groups.size())));
+    }
+
+    private int wayBack(Route route) {
+        return route.detour() == route.node() ? node.self() : route.detour();
+    }
+
+    private Failure timedOut(Submission submission) {
+        String group = Topology.groupName(submission.group);
+        if (submission.command instanceof Command.Barrier || !(submission.inDoubt || submission.earlierInDoubt)) {
+            return new Failure(
+                    Code.UNAVAILABLE, group + " has no leader that can be reached, with a majority behind it");
+        }
+        return new Failure(
+                Code.OUTCOME_UNKNOWN,
+                group + " did not reply in time, and may yet commit this: retry with the same idempotency key");
+    }
+
+    private void end(long number, Response response, long stamp) {
+        Submission submission = Objects.requireNonNull(open.remove(number));
+        counts[submission.group]--;
+        hold(-submission.command.bytes());
+        submission.done.settled(response, stamp);
+    }
+
+    private void hold(long moreBytes) {
+        bytes += moreBytes;
+        node.memory().holds(Memory.Holder.SUBMISSIONS, bytes);
+    }
+}

@@ -1,0 +1,190 @@
+package dev.stillframe.core.updates.submit;
+
+import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.work.ServiceJobs;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.frame.Frames;
+import dev.stillframe.core.runtime.frame.Tokens;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Takes clients' updates: checks each, finds its shard, and submits it to that group's leader. */
+public final class Updates {
+    private static final int LEAST_MOST_OPEN = 2048;
+    private static final int HEAP_BYTES_PER_OPEN = 128 << 10;
+    private static final int MOST_OPEN_HEAP_PERCENT = 10;
+
+    /** These are bounded by their number alone, so that large ones cannot crowd them out. */
+    private static final int SMALL_ARGUMENT_BYTES = 1024;
+
+    /** A longer argument is not sent in both its forms, and its leader parses it again. */
+    private static final int SENT_PARSED_BYTES = 4096;
+
+    private static final int MOST_KEY_CHARS = 255;
+    private static final long CATCH_UP_MICROS = 500_000;
+
+    private record Open(Request request, long after, long arrivedAt, long deadlineAt, Consumer<Response> done) {}
+
+    /** An update that some code refused, perhaps because this node has yet to hear of a deployment. */
+    private record Unplaced(Open update, Catalog catalog, Failure failure) {}
+
+    private final Node node;
+    private final int mostOpen;
+    private final Parser parser;
+    private final LongPredicate knowsCodeAt;
+    private final Catalogs catalogs;
+    private final Frames frames;
+    private final Tokens tokens;
+    private final Submissions submissions;
+    private final List<Unplaced> unplaced = new ArrayList<>();
+
+    /** {@code knowsCodeAt} says whether the catalogs have heard of every deployment up to a frame. */
+    public Updates(
+            Node node,
+            ServiceJobs jobs,
+            LongPredicate knowsCodeAt,
+            Catalogs catalogs,
+            Frames frames,
+            Tokens tokens,
+            Submissions submissions) {
+        this.node = node;
+        this.mostOpen =
+                Math.clamp(node.settings().heapBytes() / HEAP_BYTES_PER_OPEN, LEAST_MOST_OPEN, 8 * LEAST_MOST_OPEN);
+        this.parser = new Parser(node, jobs, catalogs);
+        this.knowsCodeAt = knowsCodeAt;
+        this.catalogs = catalogs;
+        this.frames = frames;
+        this.tokens = tokens;
+        this.submissions = submissions;
+    }
+
+    /** {@code parsed} is null unless a lane has parsed the update already. */
+    public void submit(Request request, @Nullable Parsed parsed, Consumer<Response> done) {
+        try {
+            String key = request.idempotencyKey();
+            if (key != null && (key.isEmpty() || key.length() > MOST_KEY_CHARS)) {
+                throw new Refusal(Code.BAD_REQUEST, "an idempotency key has 1 to " + MOST_KEY_CHARS + " characters");
+            }
+            long after = tokens.frameOf(request.token());
+            node.clock().hearToken(after);
+            Open update = new Open(request, after, node.now(), node.now() + request.allowedMicros(node.limits()), done);
+            if (parsed != null) {
+                forward(update, parsed);
+                return;
+            }
+            int bytes = request.argument().length;
+            refuseIf(unplaced.size() + parser.count() >= 2 * mostOpen
+                    || (bytes > SMALL_ARGUMENT_BYTES
+                            && (parser.bytes() > mostBytes() || !node.memory().hasRoom(HeapBytes.of(bytes)))));
+            parse(update);
+        } catch (Refusal e) {
+            done.accept(e.failure());
+        }
+    }
+
+    public void turn() {
+        if (!unplaced.isEmpty()) {
+            List<Unplaced> waiting = List.copyOf(unplaced);
+            unplaced.clear();
+            waiting.forEach(this::reconsider);
+        }
+        parser.turn();
+    }
+
+    public int count() {
+        return unplaced.size() + parser.count() + submissions.count();
+    }
+
+    private void parse(Open update) {
+        parser.add(update.request(), parsing -> {
+            if (parsing.parsed != null) {
+                forward(update, parsing.parsed);
+            } else {
+                reconsider(new Unplaced(update, parsing.catalog, Objects.requireNonNull(parsing.failure)));
+            }
+        });
+    }
+
+    private void forward(Open update, Parsed parsed) {
+        Request request = update.request();
+        boolean small = Math.max(request.argument().length, parsed.argument().length) <= SENT_PARSED_BYTES;
+        Command call = new Command.Call(request.to(parsed.shard()), small ? parsed : null);
+        try {
+            refuseIf((request.argument().length > SMALL_ARGUMENT_BYTES && !hasRoom(parsed.group(), call.bytes()))
+                    || (submissions.count() >= mostOpen && submissions.count(parsed.group()) >= mostOpen / 2));
+        } catch (Refusal e) {
+            update.done().accept(e.failure());
+            return;
+        }
+        submissions.submit(
+                parsed.group(),
+                call,
+                update.after(),
+                update.deadlineAt(),
+                (response, _) -> update.done().accept(response));
+    }
+
+    /** A refusal stands once this node knows that it came from the code which the caller may expect. */
+    private void reconsider(Unplaced refused) {
+        Open update = refused.update();
+        Catalog newest = catalogs.current();
+        if (newest != null && newest != refused.catalog()) {
+            parse(update);
+        } else if ((newest != null && isCurrent(update, newest))
+                || refused.failure().code() == Code.OVERLOADED) {
+            update.done().accept(refused.failure());
+        } else if (node.timers().isDue(giveUpAt(update))) {
+            update.done()
+                    .accept(new Failure(
+                            Code.UNAVAILABLE,
+                            node.topology().nodeName(node.self()) + " trails its group, and as far as it knows "
+                                    + refused.failure().message()));
+        } else {
+            unplaced.add(refused);
+        }
+    }
+
+    private boolean isCurrent(Open update, Catalog code) {
+        return !code.mayAwaitEquipment(node.topology(), node.group())
+                && frames.isPrompt()
+                && knowsCodeAt.test(Math.max(frames.stable(), update.after()));
+    }
+
+    private long mostBytes() {
+        return Math.min(
+                node.settings().heapBytes() / 100 * MOST_OPEN_HEAP_PERCENT,
+                node.memory().largeBytes() / 3);
+    }
+
+    /** A group that is down may fill its own share, and no other group's. */
+    private boolean hasRoom(int group, long bytes) {
+        long mostBytes = mostBytes();
+        return node.memory().hasRoom(bytes)
+                && (submissions.bytes() <= mostBytes
+                        || submissions.bytes(group)
+                                <= mostBytes / node.topology().groupNumbers().size());
+    }
+
+    /** Loading code ends soon by itself. Catching up may take long, so the client had better try another node. */
+    private long giveUpAt(Open update) {
+        boolean loading = catalogs.current() == null;
+        return loading ? update.deadlineAt() : Math.min(update.deadlineAt(), update.arrivedAt() + CATCH_UP_MICROS);
+    }
+
+    private static void refuseIf(boolean full) throws Refusal {
+        if (full) {
+            throw new Refusal(Code.OVERLOADED, "this node has too many updates under way");
+        }
+    }
+}

@@ -1,8 +1,0 @@
-package dev.stillframe.core.wire;
-
-/** Bytes that are not what their format says. Every parser throws this, and nothing else, for bad input. */
-public final class MalformedException extends RuntimeException {
-    public MalformedException(String message) {
-        super(message);
-    }
-}

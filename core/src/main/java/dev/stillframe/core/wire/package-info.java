@@ -1,2 +1,0 @@
-/** The byte encoding under every link message and stored format: varints, big-endian longs and counted bytes. */
-package dev.stillframe.core.wire;

@@ -1,0 +1,155 @@
+package dev.stillframe.core.group.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.log.FusedDisk;
+import dev.stillframe.core.group.state.RandomRows;
+import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.runtime.host.DiskFile;
+import dev.stillframe.core.runtime.host.MemoryDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class CheckpointsTest {
+    private final RandomGenerator random = new SplittableRandom(1);
+    private final MemoryDisk disk = new MemoryDisk();
+    private final ManualHost host = new ManualHost(disk, 1);
+    private final Checkpoints checkpoints = new Checkpoints(host);
+
+    @Test
+    void aLargeStateIsSavedInSlicesAndOutlastsACrash() throws IOException {
+        Checkpoint saved = checkpoint(7, 9 << 20);
+        checkpoints.save(saved, () -> disk.crash(random));
+        assertThat(checkpoints.isSaving()).isTrue();
+        assertThat(host.runJobs()).isEqualTo(3);
+        assertThat(checkpoints.isSaving()).isFalse();
+        assertSame(checkpoints.recover(), saved);
+    }
+
+    @Test
+    void savesRunInOrderAndTheLastWinsAtAnyHeight() throws IOException {
+        List<Integer> durable = new ArrayList<>();
+        Checkpoint last = new Checkpoint(5, new byte[0], Snapshot.EMPTY);
+        checkpoints.save(checkpoint(9, 5 << 20), () -> {
+            durable.add(1);
+            checkpoints.save(last, () -> durable.add(3));
+        });
+        checkpoints.save(checkpoint(5, 0), () -> durable.add(2));
+        host.runJobs();
+
+        assertThat(durable).containsExactly(1, 2, 3);
+        assertThat(disk.list()).hasSize(1);
+        assertSame(checkpoints.recover(), last);
+    }
+
+    @Test
+    void aCrashAtAnyStepLeavesTheOldCheckpointOrTheNew() throws IOException {
+        Checkpoint old = checkpoint(9, 0);
+        Checkpoint next = checkpoint(4, 300_000);
+        save(old);
+        boolean durable = false;
+        for (int steps = 0; !durable; steps++) {
+            for (int round = 0; round < 10; round++) {
+                MemoryDisk copy = disk.copy();
+                durable = saveWithin(steps, copy, next);
+                copy.crash(random);
+
+                Checkpoint recovered = new Checkpoints(new ManualHost(copy, 1)).recover();
+                assertSame(recovered, durable || recovered.height() == next.height() ? next : old);
+                assertThat(copy.list()).hasSize(1);
+            }
+        }
+    }
+
+    @Test
+    void savingSparesOtherFiles() throws IOException {
+        disk.open("log-1").sync();
+        save(checkpoint(1, 0));
+        checkpoints.save(checkpoint(2, 0), () -> disk.crash(random));
+        host.runJobs();
+        assertThat(disk.list()).containsExactly("checkpoint-000000000002", "log-1");
+    }
+
+    @Test
+    void aDamagedCheckpointIsRemovedAndAnOlderOneUsed() throws IOException {
+        Checkpoint older = checkpoint(1, 0);
+        CheckpointFile.write(checkpoint(2, 0), disk.open("checkpoint-000000000002"));
+        disk.corrupt(random);
+        assertThat(new Checkpoints(new ManualHost(disk.copy(), 1)).recover()).isNull();
+
+        CheckpointFile.write(older, disk.open("checkpoint-000000000001"));
+        assertSame(checkpoints.recover(), older);
+        assertThat(disk.list()).containsExactly("checkpoint-000000000001");
+    }
+
+    @Test
+    void anyChangeToTheFileIsReportedAsDamage() throws IOException {
+        DiskFile file = disk.open("backup");
+        CheckpointFile.write(new Checkpoint(3, new byte[] {1, 2}, RandomRows.snapshot(random, 2, 0)), file);
+        byte[] intact = contents(file);
+        for (int round = 0; round < 3_000; round++) {
+            byte[] damaged = RandomRows.mutate(intact, random);
+            file.truncate(0);
+            file.write(0, damaged, 0, damaged.length);
+            assertThatThrownBy(() -> CheckpointFile.read(file)).isInstanceOf(MalformedException.class);
+        }
+    }
+
+    @Test
+    void aLaterVersionStopsTheStartAndIsKept() throws IOException {
+        Encoder preamble = new Encoder().string(CheckpointFile.FORMAT).varint(CheckpointFile.VERSION + 1);
+        ByteBuffer section = ByteBuffer.allocate(8 + preamble.size())
+                .putInt(preamble.size())
+                .putInt(CheckpointFile.checksum(preamble.buffer(), 0, preamble.size()))
+                .put(preamble.toBytes());
+        disk.open("checkpoint-000000000001").write(0, section.array(), 0, section.capacity());
+
+        assertThatIOException().isThrownBy(checkpoints::recover).withMessageContaining("format version 2");
+        assertThat(disk.list()).hasSize(1);
+    }
+
+    static void assertSame(Checkpoint actual, Checkpoint expected) {
+        assertThat(actual.height()).isEqualTo(expected.height());
+        assertThat(actual.header()).isEqualTo(expected.header());
+        assertThat(actual.state().rootHash()).isEqualTo(expected.state().rootHash());
+        assertThat(actual.state().bytes()).isEqualTo(expected.state().bytes());
+    }
+
+    private Checkpoint checkpoint(long height, int blobBytes) {
+        return new Checkpoint(
+                height, new Encoder().i64(random.nextLong()).toBytes(), RandomRows.snapshot(random, 200, blobBytes));
+    }
+
+    private void save(Checkpoint checkpoint) {
+        checkpoints.save(checkpoint, () -> {});
+        host.runJobs();
+    }
+
+    private static boolean saveWithin(int steps, MemoryDisk disk, Checkpoint checkpoint) {
+        FusedDisk fused = new FusedDisk(disk);
+        fused.blowAfter(steps);
+        ManualHost failing = new ManualHost(fused, 1);
+        new Checkpoints(failing).save(checkpoint, () -> {});
+        try {
+            return failing.runJobs() > 0;
+        } catch (UncheckedIOException _) {
+            return false;
+        }
+    }
+
+    private static byte[] contents(DiskFile file) throws IOException {
+        byte[] bytes = new byte[(int) file.size()];
+        file.read(0, bytes, 0, bytes.length);
+        return bytes;
+    }
+}

@@ -1,0 +1,71 @@
+package dev.stillframe.core.reads.chain;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.reads.store.Cursor;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A store that has every row, of groups that are all at one height and run one release. */
+record StoreSource(Cursor cursor, GroupState state) implements Source {
+    @Override
+    public GroupState stateOf(int group, long frame) {
+        return state;
+    }
+
+    @Override
+    public Decoder find(int group, byte[] key, int length, long frame) {
+        return switch (cursor.find(group, key, length, frame)) {
+            case FOUND -> new Decoder(cursor.buffer(), cursor.offset(), cursor.length());
+            case ABSENT -> NO_ROW;
+            case UNKNOWN -> null;
+        };
+    }
+
+    @Override
+    public List<Entry> scan(int group, Range range, long frame, long maxBytes) {
+        return cursor.scan(group, range, frame, maxBytes);
+    }
+
+    @Override
+    public void expect(int group, byte[] key, int length) {
+        cursor.expect(group, key, length);
+    }
+
+    @Override
+    public void prefetch() {
+        cursor.prefetch();
+    }
+
+    @Override
+    public void fetch(Lookup lookup) {
+        throw new IllegalStateException("the store lacks a row");
+    }
+
+    @Override
+    public Catalog likelyCatalog() {
+        return state.catalog();
+    }
+
+    @Override
+    public Catalog catalog(byte[] deployment) {
+        return state.catalog();
+    }
+
+    @Override
+    public void load(byte[] deployment, long deadlineAt, Runnable loaded) {
+        loaded.run();
+    }
+
+    @Override
+    public void move(int group, Question question, Terms terms, Extras extras, Consumer<Conclusion> done) {
+        throw new IllegalStateException("a call has waited for rows");
+    }
+
+    @Override
+    public String trouble(int group) {
+        return null;
+    }
+}

@@ -1,0 +1,64 @@
+package dev.stillframe.core.runtime.frame;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class TokensTest {
+    private static final long FRAME = 1_900_000_000_005_000L;
+
+    private final Tokens tokens = new Tokens("the secret".getBytes(UTF_8));
+    private final String token = tokens.issue(FRAME);
+
+    @Test
+    void anyNodeOfTheClusterReadsItsFrameBack() throws Refusal {
+        assertThat(new Tokens("the secret".getBytes(UTF_8)).frameOf(token)).isEqualTo(FRAME);
+        assertThat(tokens.frameOf(null)).isZero();
+    }
+
+    @Test
+    void anotherClustersIsRefused() {
+        assertBad(new Tokens("another secret".getBytes(UTF_8)).issue(FRAME));
+    }
+
+    @Test
+    void changingAnyCharacterToAnyOtherIsRefused() {
+        for (int at = 0; at < token.length(); at++) {
+            for (char other = 0; other < 0x180; other++) {
+                if (other != token.charAt(at)) {
+                    assertBad(token.substring(0, at) + other + token.substring(at + 1));
+                }
+            }
+        }
+    }
+
+    @Test
+    void randomEditsAreRefusedAndNothingElseIsThrown() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<String> pieces = List.of("", "=", "==", "A", "-", "+", " ", "\0", "\ud83d", "é", token, "A".repeat(5000));
+        for (int round = 0; round < 20_000; round++) {
+            StringBuilder edited = new StringBuilder(token);
+            for (int edits = random.nextInt(1, 4); edits > 0; edits--) {
+                int from = random.nextInt(edited.length() + 1);
+                int to = random.nextBoolean() ? from + random.nextInt(3) : random.nextInt(from, edited.length() + 1);
+                edited.replace(from, to, pieces.get(random.nextInt(pieces.size())));
+            }
+            if (!token.contentEquals(edited)) {
+                assertBad(edited.toString());
+            }
+        }
+    }
+
+    private void assertBad(String text) {
+        assertThatThrownBy(() -> tokens.frameOf(text))
+                .isInstanceOfSatisfying(
+                        Refusal.class,
+                        refusal -> assertThat(refusal.failure().code()).isEqualTo(Code.BAD_TOKEN));
+    }
+}

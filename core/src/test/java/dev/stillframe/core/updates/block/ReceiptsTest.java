@@ -1,0 +1,132 @@
+package dev.stillframe.core.updates.block;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.state.Draft;
+import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.runtime.call.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class ReceiptsTest {
+    private static final long SECOND = 1_000_000;
+    private static final long LIFE = 10 * SECOND;
+    private static final Shelf SHELF = new Shelf("auth", true);
+
+    private final ReceiptIndex index = new ReceiptIndex();
+    private Snapshot state = Snapshot.EMPTY;
+    private Object branch = new Object();
+    private long height;
+    private long certifiedHeight;
+    private long keyBytes;
+
+    @Test
+    void anyReplyComesBackAsItWas() {
+        var random = new SplittableRandom(1);
+        byte[] alphabet = "0000123456789-.e\"x\0".getBytes(UTF_8);
+        List<byte[]> replies = new ArrayList<>();
+        for (int i = 0; i < 2_000; i++) {
+            byte[] reply = new byte[random.nextInt(i % 50 == 0 ? 700 : 30)];
+            int letters = i % 3 == 0 ? 13 : i % 7 == 0 ? alphabet.length : alphabet.length - 1;
+            for (int at = 0; at < reply.length; at++) {
+                reply[at] = alphabet[random.nextInt(letters)];
+            }
+            replies.add(reply);
+        }
+        var out = new Encoder();
+        var writer = new ReplyShapes.Writer();
+        replies.forEach(reply -> writer.write(new Result.Value(reply), out));
+
+        var in = new Decoder(out.toBytes());
+        var reader = new ReplyShapes.Reader();
+        replies.forEach(
+                reply -> assertThat(((Result.Value) reader.read(in)).bytes()).isEqualTo(reply));
+        assertThat(in.remaining()).isZero();
+    }
+
+    @Test
+    void aKeyIsFoundForItsWholeLifeAndThenNothingIsLeftOfIt() {
+        for (int block = 0; block < 120; block++) {
+            commit(block * 300, 300);
+            index.keepUp(view(), 5_000);
+            int oldestAlive = Math.max(0, block - 40) * 300;
+            for (int key = oldestAlive; key < (block + 1) * 300; key += 293) {
+                assertThat(replyTo(key)).isEqualTo(reply(key));
+            }
+            assertThat(replyTo((block + 1) * 300)).isNull();
+        }
+        assertThat(replyTo(0)).isNull();
+
+        for (int block = 0; block < 48; block++) {
+            commit(0, 0);
+        }
+        index.keepUp(view(), 1);
+        assertThat(state.rootHash()).isEqualTo(Snapshot.EMPTY.rootHash());
+        assertThat(keyBytes).isZero();
+        assertThat(index.bytes()).isZero();
+    }
+
+    @Test
+    void aBlockThatTakesTheHeightOfADiscardedOneIsIndexedToo() {
+        commit(0, 10);
+        Snapshot before = state;
+        commit(10, 10);
+        certifiedHeight = 1;
+        assertThat(replyTo(15)).isNotNull();
+
+        state = before;
+        height = 1;
+        branch = new Object();
+        commit(20, 10);
+
+        assertThat(replyTo(15)).isNull();
+        assertThat(replyTo(25)).isEqualTo(reply(25));
+    }
+
+    @Test
+    void aLoginsKeyTakesUnderFortyBytesWithItsIndex() {
+        for (int block = 0; block < 40; block++) {
+            commit(block * 1_200, 1_200);
+        }
+        assertThat(keyBytes / 48_000).isLessThan(40);
+    }
+
+    /** A quarter of a second passes. */
+    private void commit(int firstKey, int keys) {
+        Draft draft = state.edit();
+        height++;
+        var receipts = new Receipts(draft, height, height * SECOND / 4, keyBytes);
+        for (int key = firstKey; key < firstKey + keys; key++) {
+            var result = new Result.Value(reply(key).getBytes(UTF_8));
+            receipts.add(SHELF.shard(), identity(key), new Receipt(key, key, 0, height, height, null, result));
+        }
+        receipts.sweep((height - 1) * SECOND / 4, 0, LIFE);
+        receipts.storeGathered();
+        keyBytes = receipts.keyBytes();
+        state = draft.commit();
+        certifiedHeight = height;
+    }
+
+    private ReceiptIndex.View view() {
+        return new ReceiptIndex.View(state, height, certifiedHeight, branch);
+    }
+
+    private @Nullable String replyTo(int key) {
+        Receipt receipt = index.find(view(), SHELF, ReceiptId.of(identity(key)));
+        return receipt == null ? null : new String(((Result.Value) receipt.result()).bytes(), UTF_8);
+    }
+
+    private static Identity identity(int key) {
+        return new Identity.Key("key " + key, key, key);
+    }
+
+    private static String reply(int key) {
+        return "{\"session\":" + key % 100 + ",\"tier\":\"GOLD\",\"region\":" + key % 8 + "}";
+    }
+}
