@@ -35,13 +35,17 @@ import org.jspecify.annotations.Nullable;
 public final class Fleet {
     private static final int MAX_BODY_BYTES = 16 << 20;
 
-    /** For each thread, so that a stall exhausts neither the descriptors here nor the servers with handshakes. */
-    private static final int CONNECTIONS = 2_048;
+    /** For each thread, so that a stall does not flood the servers with handshakes. */
+    private static final int THREAD_CONNECTIONS = 2_048;
+
+    /** For all threads, so that it leaves descriptors here. The nodes that are not preferred may take as many again. */
+    private static final int ALL_CONNECTIONS = 8_192;
 
     private static final int LEAST_CONNECTIONS_PER_NODE = 8;
     private static final long SWEEP_MILLIS = 50;
 
     private final EventLoop loop;
+    private final int connections;
     private final @Nullable SslContext tls;
     private final List<ConnectionPool> nodes;
 
@@ -53,8 +57,9 @@ public final class Fleet {
     private byte[] body = new byte[1 << 16];
     private boolean closed;
 
-    public Fleet(EventLoop loop, Target target) {
+    public Fleet(EventLoop loop, int threads, Target target) {
         this.loop = loop;
+        this.connections = Math.min(THREAD_CONNECTIONS, ALL_CONNECTIONS / threads);
         this.tls = target.tls();
         Norm norm = new Norm();
         this.nodes = target.urls().stream()
@@ -146,7 +151,7 @@ public final class Fleet {
 
     int connectionsTo(ConnectionPool node) {
         return Math.max(
-                LEAST_CONNECTIONS_PER_NODE, CONNECTIONS / (preferred.contains(node) ? preferred : nodes).size());
+                LEAST_CONNECTIONS_PER_NODE, connections / (preferred.contains(node) ? preferred : nodes).size());
     }
 
     boolean isSecure() {

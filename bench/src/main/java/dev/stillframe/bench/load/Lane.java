@@ -56,7 +56,7 @@ final class Lane {
         this.pulse = pulse;
         originNanos = pulse.originNanos();
         share = plan.generator().part(number, lanes);
-        fleet = new Fleet(loop, target);
+        fleet = new Fleet(loop, lanes, target);
         arrivals = new Arrivals(plan, share);
         shoppers = workload.phases().stream()
                 .map(phase -> new Shoppers(workload.seed(), plan.market(), phase))
