@@ -16,8 +16,9 @@ written first, and all that follows can be repeated. Quorums change by one vote,
 committed an entry under the present epoch.
 
 The price is the missing election. Two operators with two copies of the file can begin the same epoch differently. A lock guards one
-folder, both commands tell the same node first, and nodes refuse a link whose account differs. If the two commands see different
-nodes as down, the cluster can still split into parts that refuse each other.
+folder, both commands tell the same node first, and nodes refuse a link whose account differs. That node was once the first that answered,
+which split the cluster if the two commands saw different nodes as down. It is now fixed, and a change waits for it. Two holes are left:
+nodes that leave are told before it, and may include it, and a node that starts takes its file's epoch without asking.
 
 ## Arrays that outlive a topology
 

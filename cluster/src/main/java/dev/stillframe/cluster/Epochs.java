@@ -82,7 +82,26 @@ final class Epochs implements AutoCloseable {
         if (nodes.stream().anyMatch(node -> node.epoch() > topology().epoch())) {
             throw new ClusterException("this copy of cluster.toml is out of date. Use the one that was last changed");
         }
+        if (!config().changes().unfinished().isEmpty()) {
+            watch.await("a node to confirm this cluster.toml", () -> {
+                NodeStatus witness = witness(admin.status());
+                return witness == null || tell(witness.member())
+                        ? List.of()
+                        : List.of(witness.member().id());
+            });
+        }
         return nodes;
+    }
+
+    /** An old node that has the file's epoch already. It refuses the roster if another copy of the file began that epoch. */
+    private @Nullable NodeStatus witness(List<NodeStatus> nodes) {
+        List<Member> joining = moving(true);
+        return nodes.stream()
+                .filter(node -> !node.isDown()
+                        && !joining.contains(node.member())
+                        && node.epoch() >= topology().epoch())
+                .findFirst()
+                .orElse(null);
     }
 
     /** Writes the new nodes' folders, and then the file. The cluster has not heard of it yet. */
@@ -185,18 +204,28 @@ final class Epochs implements AutoCloseable {
         if (admin.announceToAll(leaving, roster).size() < leaving.size()) {
             LockSupport.parkNanos(LAST_CALLS.toNanos());
         }
-        watch.await("any node to answer", () -> tellFirst(roster) ? List.of() : List.of("none does"));
+        watch.await("the node that takes each change first", this::tellFirst);
         admin.announceToAll(config().members(), roster);
     }
 
-    /** Of two commands that began the same epoch from two copies of the file, the same node refuses the second. */
-    private boolean tellFirst(Roster roster) {
+    /**
+     * Of two commands that began the same epoch from two copies of the file, the same node refuses the second. No other may
+     * stand in for it, since it may be down for only one of the two. Returns its name while it has not been told.
+     */
+    private List<String> tellFirst() {
+        NodeStatus witness = witness(admin.status());
         List<Member> joining = moving(true);
-        return admin.status().stream()
-                .filter(node -> !node.isDown() && !joining.contains(node.member()))
-                .findFirst()
-                .filter(node -> succeeds(() -> admin.announce(node.member().node(), roster)))
-                .isPresent();
+        Member first = witness != null
+                ? witness.member()
+                : config().members().stream()
+                        .filter(member -> !joining.contains(member))
+                        .findFirst()
+                        .orElseThrow();
+        return tell(first) ? List.of() : List.of(first.id());
+    }
+
+    private boolean tell(Member member) {
+        return succeeds(() -> admin.announce(member.node(), config().roster()));
     }
 
     /** False if it is worth another try. */

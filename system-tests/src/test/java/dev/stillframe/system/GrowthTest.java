@@ -171,6 +171,30 @@ class GrowthTest {
         }
     }
 
+    @Test
+    void ofTwoCopiesOfTheFileOnlyOneBeginsAnEpochThoughTheFirstNodeIsDownForTheOther() throws IOException {
+        var plan = TestCluster.plan(1, 3).withFirstPort(FreePorts.find(16));
+        try (TestCluster cluster = TestCluster.start(plan, dir.resolve("cluster"))) {
+            Path folder = cluster.folder().path();
+            Path other = ReplaceTest.copy(folder, dir.resolve("other"));
+            cluster.nodes.kill(0);
+            assertThat(Cli.run("reader", "remove", "g0-r1", "--wait-s", 1, "--cluster", folder)
+                            .complaint())
+                    .contains("takes each change first: g0-r0");
+            assertThat(Cli.run("group", "add", "--wait-s", 0, "--cluster", other)
+                            .complaint())
+                    .contains("g1-r0");
+            assertThat(cluster.admin().status(1).epoch()).isZero();
+
+            cluster.nodes.start(0);
+            Cli.run("reader", "remove", "g0-r1", "--cluster", folder).output();
+
+            assertThat(Cli.run("group", "remove", "g1", "--cluster", other).complaint())
+                    .contains("disagree");
+            assertThat(cluster.admin().status()).extracting(NodeStatus::epoch).containsOnly(1L);
+        }
+    }
+
     private Path proof(TestCluster cluster, String name) throws IOException {
         String key = "Bearer " + cluster.folder().adminKey();
         var answer = cluster.succeed(0, "read/cell-0/walk", WALK, "Stillframe-Proof", "true", "Authorization", key);
