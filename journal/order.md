@@ -103,6 +103,16 @@ waited three times its average for a block to be reproduced before it asked agai
 waits, so each lost message made the next wait longer. One group was still waiting six seconds after its links had healed. The first wait
 is now at most 150 ms, and later ones 200 ms, plus the time to send a large block.
 
+## A pause too short to be a jump
+
+Seed 23017265 suspended a follower for 86 ms, with its wall clock running, and then cut it off from the leaders. That is under the 100 ms that
+counts as a jump, so it kept its anchors, which now looked 86 ms younger than they were. The limit of 1 s has only 10 ms of slack, for drift,
+and a read missed an update that was 1,056 ms old.
+
+A read now takes off the limit whatever the wall clock has gained on the monotonic one within the last one or two limits. Two other ways were
+ruled out by argument. A lower threshold would drop the anchors whenever a thread is held up between reading the two clocks. A fixed 100 ms
+off the limit would cover only one pause. A wall clock that is set back during a pause, by about its length, still hides it.
+
 ## A pause with no sign
 
 A machine that wakes with every clock stopped cannot know it, and an anchor from before the pause looks young. Only a round trip for each

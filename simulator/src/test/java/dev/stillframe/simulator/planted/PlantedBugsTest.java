@@ -211,8 +211,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A jump of the wall clock is no sign of a suspension",
                     "runtime/frame/Frames.java",
-                    "JUMP_MICROS = 100_000;",
-                    "JUMP_MICROS = Long.MAX_VALUE;"),
+                    "return node.host().wallMicros() - monotonicMicros;",
+                    "return 0;"),
             new PlantedBug(
                     "A path may be one call too deep",
                     "reads/chain/Chain.java",

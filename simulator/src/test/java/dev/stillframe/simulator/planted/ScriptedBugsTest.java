@@ -38,6 +38,14 @@ class ScriptedBugsTest {
                     "manyDependentGetsMoveWithTheirCallerTheirCalleesAndTheirHeights"),
             new Case(
                     new PlantedBug(
+                            "A short suspension does not age the anchors",
+                            "runtime/frame/Frames.java",
+                            "stalenessMicros + lostMicros",
+                            "stalenessMicros"),
+                    "OrderTest",
+                    "aSuspensionTooShortToBeAJumpCountsTowardTheStalenessLimit"),
+            new Case(
+                    new PlantedBug(
                             "A new group with no applications denies a service",
                             "group/catalog/Catalog.java",
                             "&& !founded &&",

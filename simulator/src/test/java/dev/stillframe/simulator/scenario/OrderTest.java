@@ -154,6 +154,22 @@ class OrderTest {
     }
 
     @Test
+    void aSuspensionTooShortToBeAJumpCountsTowardTheStalenessLimit() {
+        Machine sleeper = cluster.machine((cluster.awaitLeader(0).node() + 1) % 3);
+        assertThat(answer(sleeper.node(), IN_A, ONE, put(3, IN_A, "old").token()))
+                .isNotNull();
+        cluster.isolate(node -> node == sleeper.node());
+        put(3, IN_A, "new");
+        long limitAt = cluster.timeline().nowMicros() + 2 * SECOND;
+        sleeper.suspend(false, () -> {});
+        cluster.timeline().runFor(95_000);
+        sleeper.resume();
+        cluster.timeline().runFor(limitAt + 1 - cluster.timeline().nowMicros());
+
+        assertThat(answer(sleeper.node(), IN_A, ONE, null)).isNull();
+    }
+
+    @Test
     void aSilentGroupCostsLaterRepliesNoTime() {
         cluster.network().add(cut);
         put(0, IN_A, "held");

@@ -39,6 +39,7 @@ public final class Frames {
     /** By group, the stamp that this node's store has reached, or 0. */
     private final long[] followed;
 
+    private final RecentLeast leastWallLead;
     private final List<Sought> sought = new ArrayList<>();
     private List<Waiting> waiting = new ArrayList<>();
     private long followedVersion;
@@ -57,15 +58,20 @@ public final class Frames {
         this.questions = new Questions(node, horizon);
         this.stalenessMicros = node.limits().micros(Limit.STALENESS_MS) / 100 * 99;
         this.followed = new long[node.settings().groupRoom()];
-        this.wallLeadMicros = node.host().wallMicros() - node.now();
+        this.wallLeadMicros = wallLead(node.now());
+        this.leastWallLead = new RecentLeast(stalenessMicros, wallLeadMicros, node.now());
     }
 
     /** Any thread: begins the choice for a read that has just arrived, with its token's frame or 0. */
     public Choice choose(long token, boolean fresh) {
         long now = node.host().monotonicMicros();
         noteDemand(now);
-        boolean suspended = hasJumped(view.wallLeadMicros(), node.host().wallMicros() - now);
-        return new Choice(this, token, now, fresh || suspended ? now : now - stalenessMicros);
+        View known = view;
+        long wallLead = wallLead(now);
+        boolean suspended = hasJumped(known.wallLeadMicros(), wallLead);
+        // Suspensions that are too short to count as jumps have still made the anchors older than they look.
+        long lostMicros = Math.clamp(wallLead - known.leastWallLeadMicros(), 0, stalenessMicros);
+        return new Choice(this, token, now, fresh || suspended ? now : now - stalenessMicros + lostMicros);
     }
 
     /** Any thread: whether a read is likely to get a frame here without a long wait. If not, relay it. */
@@ -162,14 +168,21 @@ public final class Frames {
 
     /** The wall clock may have been put right after a suspension, and the cluster clock is by the first batch heard. */
     private void watchForSuspension() {
-        long wallLead = node.host().wallMicros() - node.host().monotonicMicros();
+        long now = node.host().monotonicMicros();
+        long wallLead = wallLead(now);
         long offset = node.clock().isSet() ? node.clock().offset() : 0;
         if (hasJumped(wallLeadMicros, wallLead) || (clockOffset != 0 && hasJumped(clockOffset, offset))) {
             node.counters().increment(Counter.CLOCK_JUMPS);
             anchors.forget(node.now() - 1);
+            leastWallLead.restart(wallLead, now);
         }
+        leastWallLead.add(wallLead, now);
         wallLeadMicros = wallLead;
         clockOffset = offset;
+    }
+
+    private long wallLead(long monotonicMicros) {
+        return node.host().wallMicros() - monotonicMicros;
     }
 
     /** A jump back counts too, since a clock that is set back can hide a suspension's jump ahead. */
@@ -206,7 +219,8 @@ public final class Frames {
                 anchors.copyOfReached(words.length),
                 anchors.copyOfYoungest(words.length),
                 anchors.last(),
-                wallLeadMicros);
+                wallLeadMicros,
+                leastWallLead.get());
     }
 
     private void review(Waiting read) {

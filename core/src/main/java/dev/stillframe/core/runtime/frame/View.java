@@ -13,6 +13,7 @@ import dev.stillframe.core.runtime.frame.Anchors.Bound;
  * @param live the groups that are not left out
  * @param liveEarliest the earliest frame at which those are in order
  * @param wallLeadMicros how far the wall clock was ahead of the monotonic one
+ * @param leastWallLeadMicros the least that it has been ahead within the staleness limit, since it last jumped
  */
 record View(
         long stable,
@@ -25,10 +26,11 @@ record View(
         Bound[] reached,
         Bound[] youngest,
         Bound anchor,
-        long wallLeadMicros) {
+        long wallLeadMicros,
+        long leastWallLeadMicros) {
     static final long UNKNOWN = Long.MAX_VALUE;
-    static final View NONE =
-            new View(0, new Word[0], new Word[0], 0, 0, new Heights(0), 0, new Bound[0], new Bound[0], Bound.NONE, 0);
+    static final View NONE = new View(
+            0, new Word[0], new Word[0], 0, 0, new Heights(0), 0, new Bound[0], new Bound[0], Bound.NONE, 0, 0);
 
     static Word wordOf(int group, Word[] words) {
         return group < words.length ? words[group] : Word.NONE;
