@@ -200,6 +200,14 @@ Ten of the failing seeds concerned what the log holds. They had three causes.
   cut. The system had kept every promise. Equal calls are now paired by the frame that they read, and a test shows that a
   call which really reads too early is still caught.
 
+## Half-done deployments at `798790a3`
+
+- **A read waited for a jar that never came** (23022584). A node loads code only from its own state, and a deployment had
+  left its new group out. A read there of an upgraded group waited out its deadline, and was never offered to another node,
+  because every group was answering. A missing jar now counts as trouble: the read is offered after 100 ms, a peer hands it
+  back, and if nobody can run it the refusal says to deploy again. Fetching the jar would also serve that group's updates
+  when no reader answers. We left that out, since every waiting read would hold a copy.
+
 ## Wrong guesses
 
 - **That a new leader must either listen for a whole hold or trust the clocks at every failover.** Only a group that was

@@ -147,7 +147,7 @@ final class Rerun implements Source {
     }
 
     @Override
-    public void load(byte @Nullable [] deployment, long deadlineAt, Runnable loaded) {
+    public void load(byte @Nullable [] deployment, long deadlineAt, Runnable lacking, Runnable loaded) {
         throw new IllegalStateException("every release that a proof names is loaded before its read runs");
     }
 

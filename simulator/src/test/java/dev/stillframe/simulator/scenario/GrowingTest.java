@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class GrowingTest {
     private static final long PROMPT_MICROS = 100_000;
     private static final int READER = 9;
-    private static final byte[] JAR = TestJars.compile("""
+    private static final String SOURCE = """
             @Application(name = "app", services = {Front.class, Counts.class}) class App {}
 
             @Service(name = "front") class Front {
@@ -30,7 +30,8 @@ class GrowingTest {
 
                 public static int total(Read cx, int key) { return cx.get(COUNT, key).orElse(0); }
             }
-            """);
+            """;
+    private static final byte[] JAR = TestJars.compile(SOURCE);
 
     private final Stage stage = new Stage(JAR, new Topology(3, 3).withReadersApart(1), Limits.DEFAULTS, 64 << 20, 1);
     private final SimulatedCluster cluster = stage.cluster;
@@ -72,6 +73,20 @@ class GrowingTest {
         late.runFor(1_000);
         assertThat(late.update(3, "counts.add", 0).code()).isEqualTo("ok");
         assertThat(late.update(3, "nobody.add", 0).code()).isEqualTo("not_found");
+    }
+
+    @Test
+    void aGroupThatMissedAnUpgradeHasItsReadsRunWhereTheJarIs() {
+        var young = new Stage(JAR, 1);
+        young.cluster.foundGroupsFrom(young.cluster.machine(0));
+        young.cluster.deploy(TestJars.compile(SOURCE.replace("orElse(0); }", "orElse(7); }")), 1);
+        young.cluster.begin(NextEpoch.addGroups(young.cluster.topology(), 1)).forEach(Machine::start);
+        young.cluster.machines().forEach(machine -> machine.hear(young.cluster.topology()));
+        young.cluster.awaitReady();
+
+        Stage.Reply read = young.read(3, "front.total", 0, Consistency.FRESH, false);
+
+        assertThat(read.outcome()).isEqualTo("7");
     }
 
     @Test

@@ -130,6 +130,12 @@ public final class Catalogs {
         return null;
     }
 
+    /** Whether a row names a release that this node cannot load, since no deployment has brought it the jar. */
+    public boolean lacksJarOf(byte @Nullable [] row) {
+        return Deployment.of(row).releases().stream()
+                .anyMatch(release -> !loaded.has(release) && newest.get(Jars.key(release)) == null);
+    }
+
     /** The spread that an application runs with, or 1 if it is new. */
     public int spreadOf(String application) {
         return running().stream()

@@ -115,13 +115,9 @@ public final class Chain {
         }
     }
 
-    /** Why a group that it has entered is not answering, if one is not. */
+    /** Why a group that it has entered is not answering, or its code cannot run here. Null if all is well. */
     public @Nullable String trouble() {
-        return groups.entered()
-                .mapToObj(chains.source::trouble)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
+        return groups.trouble();
     }
 
     /** Why its deadline was missed, as far as can be told. */

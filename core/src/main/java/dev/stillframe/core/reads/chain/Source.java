@@ -47,8 +47,8 @@ public interface Source {
     @Nullable
     Catalog catalog(byte @Nullable [] deployment);
 
-    /** Loads that code, and calls back unless the deadline comes first. */
-    void load(byte @Nullable [] deployment, long deadlineAt, Runnable loaded);
+    /** Loads that code, and calls back unless the deadline comes first. {@code lacking} hears that a jar is not here. */
+    void load(byte @Nullable [] deployment, long deadlineAt, Runnable lacking, Runnable loaded);
 
     /** Has a call run by a replica of a group. */
     void move(int group, Question question, Terms terms, Extras extras, Consumer<Conclusion> done);

@@ -9,6 +9,7 @@ import dev.stillframe.core.runtime.call.Heights;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ final class TouchedGroups {
     private Heights heights;
     private final List<Integer> guessed = new ArrayList<>(0);
     private boolean callsAway;
+
+    /** A group whose code the chain awaits, and whose jar may never come here. */
+    private int lackingJar = Topology.NO_GROUP;
 
     TouchedGroups(Chain chain) {
         this.chain = chain;
@@ -72,6 +76,7 @@ final class TouchedGroups {
 
     /** Compares the guesses with the rows that have come, and returns false if one was wrong. */
     boolean confirmGuesses() {
+        lackingJar = Topology.NO_GROUP;
         boolean right = true;
         for (int i = guessed.size() - 1; i >= 0; i--) {
             int group = guessed.get(i);
@@ -105,6 +110,19 @@ final class TouchedGroups {
         return IntStream.range(0, catalogs.length).filter(group -> catalogs[group] != null);
     }
 
+    /** Why a group that was entered holds the chain up, if one does. */
+    @Nullable
+    String trouble() {
+        if (lackingJar != Topology.NO_GROUP) {
+            return "this node lacks a jar that " + Topology.groupName(lackingJar) + " runs: deploy again";
+        }
+        return entered()
+                .mapToObj(chain.chains.source::trouble)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
     void callLeft() {
         callsAway = true;
     }
@@ -125,7 +143,7 @@ final class TouchedGroups {
             Catalog catalog = source.catalog(row.value());
             if (catalog == null) {
                 chain.await();
-                source.load(row.value(), chain.terms.deadlineAt(), chain::arrived);
+                source.load(row.value(), chain.terms.deadlineAt(), () -> lackingJar = group, chain::arrived);
                 return null;
             }
             state = new GroupState(row.height(), catalog);

@@ -133,8 +133,8 @@ final class LaneSource implements Source {
     }
 
     @Override
-    public void load(byte @Nullable [] deployment, long deadlineAt, Runnable loaded) {
-        lane.toReplica(() -> reads.load(deployment, deadlineAt, () -> lane.post(loaded)));
+    public void load(byte @Nullable [] deployment, long deadlineAt, Runnable lacking, Runnable loaded) {
+        lane.toReplica(() -> reads.load(deployment, deadlineAt, () -> lane.post(lacking), () -> lane.post(loaded)));
     }
 
     @Override

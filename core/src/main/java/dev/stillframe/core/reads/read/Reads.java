@@ -235,7 +235,10 @@ public final class Reads {
         relays.send(work, deadlineAt, targets.replicasOf(group, fetches.steadyReplica(group)), done);
     }
 
-    void load(byte @Nullable [] deployment, long deadlineAt, Runnable loaded) {
+    void load(byte @Nullable [] deployment, long deadlineAt, Runnable lacking, Runnable loaded) {
+        if (catalogs.lacksJarOf(deployment)) {
+            lacking.run();
+        }
         loading.add(new Loading(deployment, deadlineAt, loaded));
     }
 

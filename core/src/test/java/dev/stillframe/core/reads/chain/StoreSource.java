@@ -55,7 +55,7 @@ record StoreSource(Cursor cursor, GroupState state) implements Source {
     }
 
     @Override
-    public void load(byte[] deployment, long deadlineAt, Runnable loaded) {
+    public void load(byte[] deployment, long deadlineAt, Runnable lacking, Runnable loaded) {
         loaded.run();
     }
 
