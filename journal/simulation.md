@@ -207,6 +207,10 @@ Ten of the failing seeds concerned what the log holds. They had three causes.
   because every group was answering. A missing jar now counts as trouble: the read is offered after 100 ms, a peer hands it
   back, and if nobody can run it the refusal says to deploy again. Fetching the jar would also serve that group's updates
   when no reader answers. We left that out, since every waiting read would hold a copy.
+- **The simulated operator did not do as it was told** (23036313, 23083715). A move began between a deployment's two rounds,
+  so only some groups took the release. Every later move between them was rightly refused with "deploy again first", and
+  the operator, which was emptying a group, asked for ever. It now deploys again, but only on those words and if the two
+  groups really differ. We had suspected the quicker elections, which had no part in any of the three.
 
 ## Wrong guesses
 

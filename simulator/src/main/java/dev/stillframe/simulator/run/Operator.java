@@ -3,6 +3,8 @@ package dev.stillframe.simulator.run;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.history.Json;
 import dev.stillframe.simulator.Machine;
@@ -26,6 +28,7 @@ final class Operator {
     private final Coverage coverage;
     private final Dice dice;
     private boolean busy;
+    private boolean deploying;
 
     Operator(SimulatedCluster cluster, Health health, DiskDamage damage, Coverage coverage, Dice dice) {
         this.cluster = cluster;
@@ -64,8 +67,7 @@ final class Operator {
             return;
         }
         if (!added.isEmpty() && dice.chance(0.5)) {
-            busy = true;
-            retire(dice.pick(added));
+            remove(dice.pick(added));
         } else if (now.nodeNumbers().size() + now.replicas() <= MOST_NODES) {
             cluster.foundGroupsFrom(dice.pick(ready));
             health.expectNothingOf(now.groups());
@@ -98,14 +100,22 @@ final class Operator {
         return machine.replica().status().applications();
     }
 
+    void remove(int group) {
+        busy = true;
+        retire(group);
+    }
+
     /** Moves a group's shards away, and asks it again and again whether it may go. */
     private void retire(int group) {
         Machine by = dice.pick(cluster.machines());
         cluster.leader(group).stream()
                 .flatMap(leader -> leader.replica().catalog().shards().stream())
                 .filter(shard -> shard.group() == group)
-                .forEach(
-                        shard -> cluster.administer(by.node(), group, new Command.MoveShard(shard.name(), 0), _ -> {}));
+                .forEach(shard -> cluster.administer(
+                        by.node(),
+                        group,
+                        new Command.MoveShard(shard.name(), 0),
+                        response -> deployIfTold(by, group, response)));
         cluster.administer(by.node(), group, new Command.RetireGroup(), response -> {
             if (response instanceof Answer answer
                     && Json.parse(answer.json()).path("waiting").isEmpty()) {
@@ -115,6 +125,22 @@ final class Operator {
                 cluster.timeline().after(POLL_MICROS, () -> retire(group));
             }
         });
+    }
+
+    /** No shard moves between the groups that a half-done deployment has reached and those that it has not. */
+    private void deployIfTold(Machine by, int group, Response response) {
+        if (!deploying
+                && response instanceof Failure failure
+                && failure.message().endsWith("deploy again first")
+                && !applicationsIn(group).equals(applicationsIn(0))) {
+            deploying = true;
+            coverage.add("deployments_repeated", 1);
+            cluster.submitDeployment(by.node(), ProbeJars.FIRST, 1, _ -> deploying = false);
+        }
+    }
+
+    private Optional<Map<String, String>> applicationsIn(int group) {
+        return cluster.leader(group).map(Operator::applicationsOf);
     }
 
     void resize() {
