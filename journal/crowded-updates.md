@@ -67,3 +67,8 @@ page, and one thread would then serve all of a group's.
 `bench calls` on 6 groups of 3 and 8 cores of a busy machine, one run of 20 calls each, this build and the first release: a put took 6.8 and
 7.5 ms, a `fresh` walk 11.5 and 7.7, and six dependent `fresh` hops 10.2 and 9.8. That is too few calls to rank the puts. A `fresh` read
 does wait for more: every group's block, and then its word. Nothing was changed for either.
+
+## Time went back
+
+Reading at the earlier block first left a try with the later block's time. Tries of one frame do not conflict, so one with the later time could commit before one with the earlier,
+on the same row. A recorded run on real processes showed that once in 51,099 changes, and no rule of the checker covers it. A try's time is now its frame, and `UpdateTimeTest` fails without that.

@@ -58,7 +58,6 @@ final class Trial implements Answers {
     /** The reads at one frame. An abandoned try's answers still arrive here, and nobody looks. */
     private static final class Try {
         final long frame;
-        final long time;
         final Budget budget;
         final Map<Question, Conclusion> answers = new HashMap<>();
         final Set<Question> outstanding = new HashSet<>();
@@ -74,9 +73,8 @@ final class Trial implements Answers {
         @Nullable
         Failure refusal;
 
-        Try(long frame, long time, Budget budget) {
+        Try(long frame, Budget budget) {
             this.frame = frame;
-            this.time = time;
             this.budget = budget;
         }
     }
@@ -146,7 +144,7 @@ final class Trial implements Answers {
             restart(cut);
         }
         if (current != null && wasOutrunByTheClock(current, cut)) {
-            begin(cut, cut.stamp(), cut.stamp());
+            begin(cut, cut.stamp());
         }
         if (current != null && current.refusal != null) {
             throw new Refusal(current.refusal);
@@ -213,7 +211,9 @@ final class Trial implements Answers {
     }
 
     private @Nullable Ready run(Cut cut, Task.Maker maker) throws Refusal {
-        long time = current == null ? cut.stamp() : current.time;
+        // Tries of one frame may commit in any order, so they share its time. The run before a try only finds its
+        // reads.
+        long time = current == null ? cut.stamp() : current.frame;
         Ran ran = execute(cut, maker, time);
         Task task = ran.task();
         Execution execution = ran.execution();
@@ -225,7 +225,7 @@ final class Trial implements Answers {
             return unlessClaimed(cut, execution, time, null);
         }
         reads = execution.transaction().reads();
-        Try attempt = current != null ? current : begin(cut, firstFrame(cut), time);
+        Try attempt = current != null ? current : begin(cut, firstFrame(cut));
         if (hasChanged(reads, attempt)) {
             restart(cut);
             return run(cut, maker);
@@ -234,7 +234,7 @@ final class Trial implements Answers {
             missing.forEach(question -> ask(cut, attempt, task, question));
             return null;
         }
-        if (cut.stamp() <= attempt.frame || cut.stamp() < attempt.time) {
+        if (cut.stamp() <= attempt.frame) {
             return null;
         }
         ReadFrame at = readFrame(attempt, task, execution);
@@ -260,7 +260,7 @@ final class Trial implements Answers {
         groups.add(node.group(), 0);
         Verdict verdict = leading.frames().orders(at.frame(), groups);
         if (verdict == Verdict.RUN) {
-            begin(cut, cut.stamp(), cut.stamp());
+            begin(cut, cut.stamp());
         } else if (verdict == Verdict.WAIT) {
             cut.afterRun(() -> leading.frames().seek(at.frame(), groups));
         }
@@ -296,11 +296,11 @@ final class Trial implements Answers {
                 conflicts >= CONFLICTS_BEFORE_CLAIM || SPARE_TRIES * (node.now() - triedAt) > deadlineAt - node.now();
         lostReads = reads.size() >= lostReads.size() ? reads : lostReads;
         node.counters().increment(Counter.CONFLICTS);
-        begin(cut, cut.stamp(), cut.stamp());
+        begin(cut, cut.stamp());
     }
 
-    private Try begin(Cut cut, long frame, long time) {
-        current = new Try(frame, time, Budget.of(node.limits()));
+    private Try begin(Cut cut, long frame) {
+        current = new Try(frame, Budget.of(node.limits()));
         triedAt = node.now();
         cut.wantSeal(frame);
         return current;
