@@ -8,6 +8,21 @@ In each comparison the two commits took turns on a virtual machine with 32 AMD E
 ran nothing else but the generator. Each run had a new cluster. No request failed. *Wait* is how long the host kept the
 machine's cores waiting during the whole run, in core-seconds.
 
+## With readers, against 0.1.0
+
+```sh
+./stillframe bench workloads/peak.toml --groups 6 --replicas 3 --rate 20000 --scale 0.1 --warmup 30 --seconds 15
+```
+
+| Commit, three runs each | p50, ms | p99, ms | Updates' p99, ms | CPU a page, µs | Bytes between nodes, a page | Peak memory, GB | Wait |
+|---|---|---|---|---|---|---|---|
+| `5b61dd7` | 7.4, 6.8, 6.6 | 20.7, 18.2, 17.3 | 34, 30, 29 | 522, 495, 483 | 1,593, 1,590, 1,574 | 10.5, 10.4, 10.4 | 76, 2, 7 |
+| `83591d1c` | 0.56, 0.58, 0.55 | 2.8, 2.9, 2.8 | 45, 45, 45 | 364, 370, 350 | 194, 194, 194 | 10.6, 10.5, 10.5 | 3, 2, 1 |
+
+All six passed the file's rules, with no wrong answer. The p99 fell to under a sixth, and CPU by 26%. **Updates' p99 is half as high again.**
+The defaults make two followers the readers, with 32 cores' worth of lanes for 6 cores' work, [which is dear](peers.md#the-fifth-comparison-with-readers).
+`83591d1c` was not run against `f2387b8`. The sections below are older.
+
 ## Against the baseline
 
 ```sh
@@ -36,7 +51,7 @@ Every run fails the file's rule of 30 ms. **The host was busy**, and took more f
 of 3.4 may flatter `381686e`. On a quieter host, [below](#the-earlier-comparison), the baseline's median p99 was 81 ms, which is
 2.2 times the 37.6 here.
 
-## Against the last release
+## Against `e6bc0b3`
 
 ```sh
 ./stillframe bench workloads/peak.toml --groups 6 --replicas 3 --rate 20000 --scale 0.1 --warmup 40 --seconds 20

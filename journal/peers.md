@@ -240,3 +240,29 @@ that, and spreads its work over threads.
 The code between the two commits is probably not the cause. Side by side on one group of 3 at 8,000, after 50 s of warm-up, a page cost 314 µs at
 `3c1e6b9` and 304 at `4674a5e`. After only 35 s it cost 280 and 337, probably since the later one was still [moving to huge pages](fault-checks.md#closing-sooner).
 Each is one run.
+
+## The fifth comparison: with readers
+
+On `4d97619f`. [docs/peers.md](../docs/peers.md) has the runs that took turns. It no longer has the fourth comparison's, which are in that page at
+`5b61dd7`: for each core, 1x3 served 4,590 pages at 10,000 a second, 5x3 served 2,810 at 29,000, merged MongoDB 1,840 and Valkey 5,850.
+
+The peers' page server gets as many loops as suit the rate, so we first tried the same choice for readers. Each row is one run of 6 s
+at 3x3 and 21,000 pages a second, after a first run of 20 s.
+
+| Readers | Lanes on each | µs a page | p50, ms | p99, ms |
+|---|--:|--:|--:|--:|
+| Two followers, the default | By the cores | 299 | 0.5 | 2.4 |
+| Two followers | 2 | 232 | 15 | 1% refused |
+| One with no vote | 24, the default | 237 | 0.5 | 2.4 |
+| One with no vote | 3 | 190 | 12 | 118 |
+
+So the comparison used one reader with 4 lanes, at 175, 182 and 183 µs against merged MongoDB's 602, 558 and 593.
+
+- **Three times MongoDB is met narrowly, and not by the defaults.** The medians give 3.3 and the worst pair 3.05. Against MongoDB's
+  median in the fourth comparison, 543 µs, it would be 2.98. The host's wait was 42 to 87 core-seconds in the peers' turns, and 7 to 18 in ours.
+- **Idle lanes are dear.** The reader took 3.0 to 3.2 cores with 4 lanes, and 4.1 to 4.3 with 24, for the same pages. A lightly loaded lane probably
+  sleeps and wakes for each page, with colder caches. No profile was taken. Filling few lanes before using more is the design to try.
+- **Twice Valkey is far off.** At 60,000 it would take 116 µs. The reader alone takes 170, and the nine voters 26.
+- **The generator gave out before we found a limit.** It ended with `Too many open files` at 100,000 in all three turns, and at 60,000 in both
+  trials on a cold cluster. One of those, with 10 lanes, was overloaded, and the other served 62,855 pages with a p99 of 7 ms in its last second. Its pools
+  of connections grow with demand, which is the likely cause.
