@@ -1,8 +1,6 @@
 package dev.stillframe.server.http;
 
 import dev.stillframe.core.base.wire.HeapBytes;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -103,7 +101,21 @@ public final class HttpBudget {
             if (toldBytes.get() - told + heldBytes.getPlain() <= roomBytes) {
                 return false;
             }
-            Share largest = Collections.max(shares, Comparator.comparingLong(Share::heldBytes));
+            // Another lane may be shedding. Each is read once, so that the sum and the largest are of the same figures.
+            Share largest = this;
+            long most = 0;
+            long sum = 0;
+            for (Share share : shares) {
+                long held = share.heldBytes();
+                sum += held;
+                if (held > most) {
+                    most = held;
+                    largest = share;
+                }
+            }
+            if (sum <= roomBytes) {
+                return false;
+            }
             if (!largest.equals(this)) {
                 largest.askToShed.run();
             }
