@@ -10,7 +10,7 @@ of `peak.toml` at 60,000 took 762 and 784 µs a page, with p99s of 324 and 350 m
 JVMs compiled the same code and cached the same rows.
 
 Every figure below is from that same draw: 84 machines of 2 cores and 8 GiB, and six of 4 cores and 16 GiB, with round trips of
-2 ms. Runs were of 20 to 60 s on a new cluster, once each. No answer was wrong in any.
+2 ms. The first runs were of 20 to 60 s on a new cluster, once each. No answer was wrong in any.
 
 ## Options
 
@@ -23,11 +23,24 @@ Every figure below is from that same draw: 84 machines of 2 cores and 8 GiB, and
 | 24 followers as readers, with room for every row | 4d97619f | 406 | 5.6, 27 | |
 | The same, with calls sent to any node | 4d97619f | 654 | 21, 58 | Relaying, on all 84 |
 
+Later runs played the whole file:
+
+| Layout | Commit | µs a page | p50, p99, ms |
+|---|---|--:|--:|
+| Six readers apart | 798790a3 | 323 | 7.3, 33 |
+| | 543fedc3 | 325 | 7.6, 32 |
+| | a470a979 | 346 | 13, 56 |
+| 24 followers | 798790a3 | 423 | 10, 68 |
+| 36 followers | a470a979 | 523 | 10, 36 |
+
+So the short run of 24 followers, which passed, was not repeated by a long one. In the last run apart the voters were dearer too,
+which points to the machines, but the two builds were not run in turn.
+
 Both layouts are kept, since they answer different questions. Readers apart are cheapest: only six nodes follow the
-feed and compile the pages' code. Followers need no more machines, and 24 of them have more cores to spare, so their tail is shorter.
+feed and compile the pages' code. Followers need no more machines.
 
 A follower on 2 cores has one lane, which serves about 3,000 pages a second beside its other work. So the default is a
-reader for every third host. It stops at 24, because each reader applies every update of every group.
+reader for every third host. It stops at 24, because each reader applies every update of every group: 12 more cost 6 cores, and still missed 30 ms.
 
 ## Where the CPU goes
 
@@ -45,6 +58,10 @@ When a follower of each group lagged at the peak, reads queued on the readers, w
 began to compile the pages' code and to follow other groups, and the cluster used 85 cores for 3 s. Since 2216f43b a flooded
 reader refuses instead. At 3c63651d the same moment of `faults.toml` still took 53 cores for a second, and refused 47,000
 pages over 3 s. What the voters did in that second was not profiled. At a quarter of the rate, no second's p99 passed 140 ms.
+
+Small stores are worse. With room for a quarter of the rows, six readers apart served 30,000 pages a second at 730 µs. Offered 45,000 by
+three generators, the cluster took 66 cores and served 22,000, almost none promptly, and voters were again running pages. That run was
+void for late generators, and was not profiled.
 
 ## Wrong guesses
 

@@ -250,6 +250,13 @@ updates a second for each node, over one simulated second. Batches and bytes are
 The worst node's batches grow by about 240 a second for each group. A leader tells every other leader of each seal, 200
 times a second.
 
+## A seed that still fails
+
+At a470a979, seeds 24,000,001 to 24,100,000 had one failure: 24047631, `CALM_GROUPS_SERVE`. An update that reads its own group, on a
+hot key, ended in `conflict` at its deadline, while links between groups were cut and clocks jumped about ten times a second. Nothing
+was wrong or lost, but P8 says that it should have been served. The cause has not been found. A try stops claiming its rows while it may
+await a silent group, which is the first place to look.
+
 ## Cost
 
 At `ecd0116` a seed cost about 75 ms of CPU, JIT and GC included: 25,000 took 253 s on ten cores of a busy AMD EPYC
