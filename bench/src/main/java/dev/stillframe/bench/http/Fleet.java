@@ -105,8 +105,7 @@ public final class Fleet {
 
     private int pick(long now) {
         int server = draw(this::lessBusyOfTwo, now);
-        boolean allShunned = nodes.get(server).standing().isShunned()
-                && preferred.stream().allMatch(node -> node.standing().isShunned());
+        boolean allShunned = nodes.get(server).standing().isShunned() && shunnedPreferred() == preferred.size();
         return allShunned ? draw(() -> random.nextInt(nodes.size()), now) : server;
     }
 
@@ -121,11 +120,11 @@ public final class Fleet {
 
     /** To shun every node that is slow would make the rest slower. */
     private boolean hasNodesToSpare() {
-        return 3
-                        * preferred.stream()
-                                .filter(node -> node.standing().isShunned())
-                                .count()
-                < preferred.size() - 1;
+        return 3 * shunnedPreferred() < preferred.size() - 1;
+    }
+
+    private long shunnedPreferred() {
+        return preferred.stream().filter(node -> node.standing().isShunned()).count();
     }
 
     /** Draws again, where walking on to the next node would double the load on a bad node's neighbour. */
