@@ -28,3 +28,19 @@ commit with the old machine and C, which was, while A commits with the new machi
 | Tell a majority, and have every link carry the roster ahead of its batches | Chosen. B learns from C before it can count C, so no quorum holds both the old machine and a replica that was told |
 
 The same roster brings the address to nodes that were down, and tells the old machine to stop.
+
+## Ids after a restore
+
+A restored group counted on from its backup, so it gave ids that outsiders had seen. Nothing tells it how far the old cluster
+got, nor whether the backup was restored before.
+
+| Option | Why, or why not |
+|---|---|
+| A fixed leap | Two restores of one backup give the same ids |
+| A leap by the wall clock | It rests on a clock, and the earlier restore counts on into the later one's ids |
+| A random leap in all 63 bits | Ids pass 2^53 at the first restore, where plain JSON readers round them and typed clients change type |
+| **A random leap of up to a quarter of the room below 2^53** | Chosen. It uses all 63 bits only once three quarters of that room is gone |
+
+The first leap is at least 2^38, which is 53 days of 60,000 ids a second in one group. Two restores that each take a million ids
+from a group overlap about once in a million. Tokens were safe already, by the new secret, and timers are named by ids.
+A group that is added later starts from an older group's count, since the old cluster may have added one of the same number.

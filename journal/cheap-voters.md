@@ -72,6 +72,60 @@ It also kept each reply for eight seconds in case of a second copy; it now keeps
 Not tried: keeping fewer snapshots, which would spare the collector. A fetch at a dropped height would then apply thousands of
 rows on the replica's thread.
 
+## A second round
+
+At `d6404a1` a group of 7 spent 7,440 µs on a block, where a bare program with the same batches, syncs and updates needs 2,460. The
+profile was flat: a long path through cold caches, for each of 59 wake-ups. So each change is small.
+
+The gains marked ± come from one cluster of 2 groups of 7 with TLS, at 300 updates and 100 blocks a second, on four shared cores of an
+AMD EPYC virtual machine. The changes were switched on and off each second, in 22 pairs. They are shares of the working threads' time.
+The others are shares of a profile from before the change, and so are upper bounds.
+
+| Change | Gain by itself |
+|---|---|
+| [Quick syncs on the replica's thread](node-loop.md#jobs-on-the-replicas-thread) | 7 ± 2%, and 13 ± 3% in an earlier run |
+| Quick blocks of updates there too | 4 ± 2% |
+| No turn for an acknowledgement, report or update that decides nothing | 2 ± 2% |
+| [Messages ride on the seals](#messages-ride-on-the-seals) | 1.4 to 1.8 batches fewer for each message |
+| TLS records through shared buffers, straight to the socket | Netty's share of a leader's thread fell from about 13% to 3% |
+| A crowd's sample goes to two followers, not five | Samples were 17% of the thread of a follower outside the quorum. With one follower, 2 ± 4% in all |
+| The log of changes is sorted every 400 ms, not for each block | It was 7% of a follower's thread; 1 ± 4% in all |
+| A follower with no calls leaves their protocols out of its turns | They were 13% of an idle follower's thread |
+| The loop's body is a method | The loop was still interpreted after minutes, and took 2 to 3% of the thread |
+| Huge pages are collapsed eight at a call, and only when the heap has grown by a quarter, or after minutes | Little: that thread took 7% of the voters on separate machines before, and 5% on 840 young ones after. Most is the copying itself |
+| So that thread may use 2% of what its node has | At most 3% of those 840 voters. A follower that does little keeps small pages for longer |
+
+At first a sample went to one follower in turn. But after a failover every block waits for the next reproducer, whose code would then still be
+interpreted, so that one gets every sample too.
+
+### Messages ride on the seals
+
+A checkout sends messages to other groups, and each has an acknowledgement. With many groups, nearly every one was a batch of its own. But
+in a crowd each leader trades a batch with its hub in every round, at the very moment when its messages are certified. In the simulator,
+1,000 messages among groups of one added these batches:
+
+| Groups | Straight to the receiver | By way of the hubs |
+|--:|--:|--:|
+| 8 | 1,402 | 4 |
+| 24 | 1,772 | 0 |
+
+A leader gives its hub 8 KiB a round at most. One that has to repeat a message, or gets an old one again, goes straight for 3 s. At first any
+repeat counted, and up to half of the messages then went straight: a channel that has just been acknowledged sends its last message again
+along with the next.
+
+### Not kept, or not built
+
+| Option | Why not |
+|---|---|
+| Later compiling of what runs only at a start: class files, jars, ASM | A node's first 12 s took 7.6 and 7.8 s of CPU, against 7.5 and 8.1 |
+| The JDK's own thresholds for the optimising compiler | 7.2 and 7.0 s there, but a block's code then stays in its slow form for minutes |
+| No traps in compiled code, so that less is compiled twice | Under load for a minute, about 8% less compiling and 3% more in the threads, both within the noise of one run |
+| The word's confirmation rides on the next append | It would spare six batches a block, but every read with a new token would wait for a tick |
+| Replies ride on the words, by way of the hubs | It would spare a batch for each reader and block, the largest gap left on a leader. Each update would wait for the slowest group's echo, an estimated 3 ms |
+| Followers outside the quorum hear from the leader twice a second | Their loyalty would lapse in between, so one cut link could depose a leader, and they would count as out of touch |
+
+The compilers remain the largest cost of a cold node: in its first minute on starved cores they take more than all its other threads.
+
 ## Idle
 
 Nothing here helps an idle cluster. Three groups of 7 with TLS took 0.36 cores against the release's 0.34, side by side on a busy

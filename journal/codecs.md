@@ -80,3 +80,19 @@ The last row changes only admitting, so its other columns show the noise.
   strings, boxes and records. The fear that more generated code would slow the warm-up was wrong too.
 - **A list** whose items pass as they are is no longer walked field by field. It keeps a bound in place of its exact weight and depth.
 - **Not built:** a parser of our own, and generated key encoders. In a reader's profile parsing is 1% and writing keys is 2.6%.
+
+## Long text, and what did not help
+
+Builds ran in turn in one JVM, every hundred pages, which repeats within 1%. A page is 9 listings of random values.
+
+| Change to `JsonOutput` | A page's JSON, of 6.1 µs on a busy machine | A text of 96 KB with line breaks |
+|---|--:|--:|
+| Copying text while it is checked, and going on by words after an escape (**kept**) | With the next, −2% | 352 → 124 µs |
+| Lost: numbers without a branch, in "Write numbers, text and an answer's last fields with fewer steps" (`70b580a1`) | −3%, and +1% for all against the start in another run | |
+| Not kept: stores through `Unsafe` | −9% | |
+| Not built: no copy into an array, as if written into TLS's buffer (an upper bound) | −6% | |
+
+The last would tie an answer to a socket's buffer while its frame is judged, and while replies before it are owed. What remains is about 300 names and 230 numbers at 10 ns each.
+
+To measure a long text was 41% of a read of a value of 90 KB on a real reader, though alone the same loop takes 0.2 ns a character. A loop without branches over
+an array took 0.9, since the JIT did not vectorise it. The JDK's own copy and comparison take 0.5 alone, and brought the real share to 6%.

@@ -118,3 +118,27 @@ The soft target is one and a half times what the last whole collection left, and
 overstates what is live, so the goal of 1 GiB is missed.
 
 ZGC's director took 100 wake-ups a second on each idle node. Giving that one thread a timer slack of 200 ms left 6. Linux allows it only with `CAP_SYS_NICE`.
+
+## A reader's young generation
+
+On separate machines, eight readers of 8 cores at up to 157,000 pages a second were paused for 2.4% of the time, and some grew from 4.8 to over 8 GB. A profile showed lanes
+zeroing new memory just after G1 had grown the heap. G1 puts its young regions at the top of the heap, so each growth moves them to pages that nobody has touched, and on these
+machines a first touch is dear.
+
+Two readers served one `bench` side by side, on two cores of a crowded machine. The last two rows also had a pause goal of 50 ms and a tenuring threshold of 2, which were not kept.
+
+| Young generation | Between pauses, at 4,200 pages a second | Pauses, ms | The collector, µs a page | Resident, MB |
+|---|---|---|---|--:|
+| As G1 chose, from a heap of 32 MiB | 0.8 s | 2.5 to 6 | 1.5 to 2.0 | 500 |
+| Lost: a large heap, and up to 512 MiB | | 7 to 39, as it wandered over new pages. Clients shunned that reader | | |
+| A large heap, and always 384 MiB (**kept**) | 2.5 s | 2.7 to 6.6 | 0.8 to 1.2 | 850 |
+
+`-Xms` and `-Xmn` would be plainer, but the first stops a JVM whose `-Xmx` is smaller, and the second leaves such a heap no room for survivors. `AlwaysPreTouch` would put any later growth's
+first touches inside a pause.
+
+With 400 MB of an 820 MB heap live and short-lived, far more than a reader holds, these flags cost four whole collections in a test of allocation alone. Its pauses came to 0.6 s against 0.7.
+
+At 590,000 pages a second, before this change, readers were paused for 6% of the time, nearly all of it copying on both of the collector's threads. The lanes' cores are idle
+then, so it now has four. In a test with 15 MB of survivors, a pause fell from 14 to 16 ms to 10 on four cores, and stayed at 13 to 15 on two.
+
+The parallel collector was no faster in `bench stages`: 39.5 and 59.8 µs a page, beside G1's 39.6 and 58.2 at the same times.

@@ -27,6 +27,56 @@ that this one skips (`Evolution.mayRefuse`). It runs on a snapshot on the bulk w
 - A key holds an enum's place, not its name. So a table that a rollback removes leaves its constants behind (`LeftKeys`). Tables that
   `5b61dd7` left have no such note, so they return only in a jar that has run before.
 
+## Writes during the check
+
+The reading ran on a snapshot, and the old code went on. A row written 0.15 s into a stricter deployment was accepted and could
+never be read.
+
+| Option | Against it |
+|---|---|
+| Read again at activation | Other groups have gone ahead by then, so a refusal leaves half a deployment |
+| Stop the application's updates from the snapshot on | An outage as long as the reading, which was 55 s at worst above |
+| **A fence:** the leader tries each update's writes with the new code too, and refuses only the unreadable ones | Such writes are refused for a moment even if the deployment then fails |
+
+The fence is a row (`Candidates`), so a new leader keeps it. It lapses, since its deployer may die, and a move voids it, since the
+rows that arrive have not passed it. An activation that finds it gone checks again.
+
+That made the data's verdict complete, so it replaced two rules that looked only at code: a version may lack a constant or a
+subtype, and a rollback a handler. Adding a constant to an enum that crosses services used to be refused, as the old version
+lacked it. Two deployments, one to read it and one to use it, would have rested on the author's word that the first does not
+use it. Instead such a value waits, or is `unavailable`, until its receiver has switched. The same row tells a receiver whether
+to wait: with no deployment under way, a message that it cannot read comes from a timer that a rollback left, and is kept as failed.
+
+## Fields that a version lacks
+
+After a rollback, one login turned a `credit` of 500 into 0: the old code decoded the row, and wrote what it knew.
+
+| Option | Against it |
+|---|---|
+| Refuse the rollback | Nearly every version adds a field |
+| Keep the bytes in the decoded object, as Protocol Buffers does | A record has no room for them, and an update makes a new one anyway |
+| Merge with the row that is replaced | Misses a row that moves to another key, and a message that is stored. Swapping two rows swaps nothing hidden |
+| Follow the objects that a run has read, by identity | Misses every record that is made anew |
+
+The last two cover each other (`UnknownFields`). A write costs one more search and a pass over the tags, and all else happens only
+once an unknown tag is met. Only a list has no place by which to merge. Position alone gives a replaced item its predecessor's
+fields, and a shared field alone does so in a list of recent logins, so both are asked for. With one of them, an update after a
+rollback is refused. It is not after a new jar, or a field that was removed on purpose would refuse updates for ever.
+
+A rename escapes both: it deletes one row and makes a record anew under another key. Handing the fields on would be a guess, since
+trimming a history looks the same. Refusing every update that deletes and inserts would make a rollback an outage. So after a
+rollback only a new record that is like the deleted one is refused (`DeletedRecords`). A change of subtype is not, because that is
+how old code moves a state on, and the new subtype's hidden fields were never stored.
+
+## Code that no longer loads
+
+0.2.0 raised the price of a map's entry, and so a jar that 0.1.0 had accepted ran out of its initializers' budget. With no code, the
+leader ran no job, not even a deployment. Now the budget judges only new jars, and deployments run without the code that cannot be
+loaded. The fix cannot be compared with it, so it must have its services and find every table that has rows (`Rescue`).
+
+0.2.0's `distinct()` also differed from the JDK's, which compares only neighbours after `sorted()`. Old log entries now get the
+JDK's, and so do the constants that they use. New blocks keep 0.2.0's, because its replicas reproduce them.
+
 ## Old versions
 
 Sixteen versions stayed loaded, whatever their size. A version now weighs what its initializers were counted to allocate, which bounds

@@ -35,7 +35,7 @@ taking 5,000 round trips. It now also catches a caller whose callees each wait f
 
 ## Where a page's time goes
 
-`PagesBenchmark` runs the peak's mix over a real store, from JSON to JSON. With 4 million products, on one lane of a shared
+A benchmark that `bench stages` has since replaced ran the peak's mix over a real store, from JSON to JSON. With 4 million products, on one lane of a shared
 EPYC host, with four JVMs side by side, the median (and the best) of the last three seconds of three runs:
 
 | µs a page | No prefetch | Learnt prefetch |
@@ -74,6 +74,68 @@ A fifth of a page's calls ask for the same session or tax rate again. A call tha
 one of its method in the same chain. That needs no record of tables or frames, which is what made reused results large. Its
 gain was not measured apart.
 
+## Toward the hardware's limit
+
+The aim was half of 0.2.0's time for a page in one process. **It was missed: 0.63**, or 40 µs against 64, with 10 million products
+and with the store's hash indexes and the quicker JSON counted in. To get 0.2.0's figure, compile the package `bench.stages` and
+`Shoppers` of "Add bench stages" (7076da21) against its jars.
+
+On a shared host one build varied twofold. So each pair of builds was loaded into one JVM, on one core, and took turns of 300 checked
+pages once the compiler was idle. Two copies of one build then differed by up to 2%. The first row, and the JVM's options, which
+need a process each, are rougher.
+
+| Change, by itself | Time | Where |
+|---|--:|---|
+| One object for a call, not three, and no cycle among `chain`'s classes | −7% | Quillmarket, 6 KB less allocated |
+| Generated code for record keys, and numbers moved as whole words | −3% | Quillmarket |
+| Each clue encoded once for all its guesses, and shards in arrays | 0 to −2% | Quillmarket |
+| No shared helper between nested records' generated code, and short clues as words | −1% | Quillmarket |
+| A scan's rows decoded from one buffer | 0 to −1% | Quillmarket and `probe`, 2 and 14 KB less allocated |
+| A recursive call's argument encoded once in the search for cycles | −14% | A listing of `documents` |
+| The ASCII of strings and keys in bulk | −11% | The same; +3% for a scan of short keys |
+| No index for an ascending set until a member is sought | −7% | A scan of 200 rows in `probe` |
+| *Without learnt prefetch* | +22% | Quillmarket, 2 million products |
+| *Without skipping repeated calls* | +3% | The same |
+| Lost: every call and lookup compiled for its own site | +6% | Quillmarket |
+| Lost: seeking backward scans ahead (d6ca6f5f) | +6%; 0 with 12 times the rows | `feed` |
+| Lost: fewer steps for tags, lengths and short strings; a key's word loaded where it was stored; seeking both buckets of a pair | 0 to +2% each | Quillmarket |
+| Lost: less inlining; more; other prefetch instructions for allocation; no AVX-512 | +17%; 0 to +2%; about 0; +2% | Quillmarket |
+| Not taken: the parallel collector; no loop unrolling | −1 to −3% each | Quillmarket |
+
+So **learnt prefetch now pays**, since a row behind a hash index is one miss that can overlap with others. It names 97% of a
+page's rows, in 3.5 rounds. The rest are mostly an anonymous visitor's discounts, whose tier comes from no row.
+
+I had expected most from code generated for each call site and table. To bound its gain first, I made the callee's and the codecs'
+fields final, had the JVM trust final fields, and forced the path from `ask` to the callee inline, so that each site was compiled with
+its callee as a constant. One rough run gained 2 to 8%, but taking turns it lost 6%, twice. Samples gather at the first instructions
+of methods, and trimming arithmetic changed nothing, so my reading is that a core waits for instructions, and more copies of the path
+make that worse. The host has no counters to prove it. Code is therefore generated for each type and key, and calls share one path.
+
+What is left is spread evenly. `bench stages` at scale 1, while the host was busy and a page took 43 to 71 µs:
+
+| µs a page | Cost | Limit | What the limit allows |
+|---|--:|--:|---|
+| JSON in | 1.1 | 0.1 | 300 cycles |
+| JSON out | 6.5 | 1.0 | Two bytes a cycle |
+| Waiting for rows sought ahead | 10.3 | 1.1 | Two overlapped misses a row |
+| Lookups and scans | 10.9 | 0.5 | 20 cycles a row |
+| Planning what to seek | 5.9 | 0.2 | 10 cycles a row |
+| Checks between services | 4.1 | 0.1 | 4 cycles a call |
+| Keys, and decoding rows | 7.2 | 0.9 | 35 cycles a row |
+| Calls, metering, the application | 20.1 | 1.4 | 45 cycles a call |
+| All | 66.1 | 5.3 | |
+
+The cycles are estimates of the least work. No method but the wait for memory takes over 4%. A row's key is still made and hashed twice, to seek
+it and to find it, and a plan that handed its buckets to the lookups is the largest thing untried.
+
+Other reads, in one process, with answers and budgets equal to 0.2.0's:
+
+| | Time against 0.2.0 |
+|---|--:|
+| `feed`: a timeline of 50 authors | 0.82 |
+| `documents`: 100 names, 12 folders deep | 0.69 |
+| `probe`: one row; a scan of 200; a value of 20 KB | 0.87; 0.89; 0.99 |
+
 ## Relays
 
 - **Slow is not dead.** A fixed timeout would hand a read that stalls one thread to every node in turn. So the sender asks the
@@ -88,7 +150,7 @@ gain was not measured apart.
 
 ## Where it ended
 
-At "Read a plain key's string in one copy" (b185529), `PagesBenchmark` took 71 to 81 µs with 10 million products, G1 and the
+At "Read a plain key's string in one copy" (b185529), a page in one process took 71 to 81 µs with 10 million products, G1 and the
 JDK's inlining, and allocated 47 KB. That is the last three seconds of one run.
 
 `peak.toml` on one 32-core machine: 6 groups of 3, scale 0.05, 12,000 pages a second for 10 s after 35 s of warm-up, no

@@ -12,7 +12,8 @@ With no callback, a failure left one line in a log. Now the message is a row of 
 
 **The bound.** Dropping the oldest loses data, and blocking stops a queue. We block, since an operator sees that and loses nothing.
 The first design did so for every failure. But a handler may throw `Rejected` all day on purpose, and such a program would have
-stopped once the store filled. So rejections get half of the room, and after that are only counted.
+stopped once the store filled. So 0.2.0 gave rejections half of the room, and after that only counted them. That was wrong:
+11,762 of 30,000 were dropped, and `retry --all` then showed a healthy cluster. They still get half, and then block.
 
 ## A full group could not shrink
 
@@ -48,6 +49,37 @@ Measured on two groups of three, on a machine whose load average was 66 to 105 o
 
 The second row misses the target of a second. The third, at twice its rate, suggests the cold JIT and the crowded machine; it was not
 repeated on a quiet one. The six idle nodes took 0.086 cores with no timers, and 0.061 with a million, which took 92 MiB.
+
+## A backlog of timers
+
+0.2.0 turned every due timer into a message at once. With 737,000 due, the queue was far past its bound and refused other updates,
+and a deployment, which read the whole queue into a list, ran the leader out of memory.
+
+| Option | Verdict |
+|---|---|
+| Leave timers out of the queue's bound | Nothing is refused, but a message waits behind all of them, and a resharding cannot drain the queue in its 2 s |
+| Stop at the first timer whose queue is full | One receiver that is down would hold up a shard's timers for all others |
+| Move passed-over timers to rows for each addressee | Writes each twice, and a resharding of the addressee would have to merge those lists |
+| Give timers a share of each queue, and remember in the leader where each addressee was passed over | Chosen. It stores nothing, and can be forgotten at any time. Timers set for the past are found by their rising ids |
+
+The first version sent one share every 180 ms, since a queue is pruned only in a block, and nothing asked for one. An acknowledgement
+now does, while timers are due.
+
+## Timers in a resharding
+
+Merging 4 shards to 2 stranded 20 of 40 timers, which still named the old shards. Passing them on at the receiver lets a later
+timer overtake, so the sender now finds the shard when the timer is due.
+
+A service's own timers must go to the shard that may cancel them, which is that of the setter's shard key. Copying them with the
+tables would need room for them twice, and a generation in their keys. They are moved after the decision instead, soonest first:
+only sorted ones are sent, and `cancel` also looks in the shards from which its own came.
+
+A merged shard's counts of messages cannot simply be deleted. A later split brings its name back, and a late copy of an old
+message or acknowledgement would then pass for a new one. So the counts are kept as rows of the heir.
+
+The simulator's checker of P10 found that a handler could see a time before its timer's, once each group corrected its own time
+(11 of the first 344 seeds). Holding the message until the receiver agreed could block a queue for hours, so the handler is shown
+the timer's time instead.
 
 ## Hot checkouts
 

@@ -12,6 +12,9 @@ All three bugs below lay in that gap.
 | Which client? | Bare HTTP, one attempt for each record | The Java client retries, which would have hidden the first two bugs |
 | How to crash inside something? | Slow it down, watch for a sign from outside (`checkpoint-unfinished`, a status warning), and kill | Crash points would put test code in the product. The price: a deployment and a chain are hit by timing alone |
 
+A node cuts links, fails its disk or moves its clock only if it was started with `--allow-faults`, so no admin key can do that to a
+cluster in service. `--link-delay-ms` likewise stands in for a network on one machine.
+
 ## Bugs found
 
 | What the drill saw | Cause | Fix, and test |
@@ -60,6 +63,11 @@ no other group's writers.
 A group counts as silent when its seals, or its answers to this node, have stopped for `hold_ms`. Seals alone miss a
 group that sends but cannot hear. Answers alone miss a dead group behind a call that has moved. The price is that an
 update with a moved call yields to any silent group, since its leader cannot tell which ones that call needs.
+
+Nor can a leader tell what a reader waits for, and it took any read that had been there for 60 ms to need the silent group. With
+80 ms to the reader, updates that never left their own group starved. Never assuming so would let a doomed update block the key until the
+reader gave its read back, and asking the reader needs a new message. So while any group is silent, a claimant's reads run on its leader.
+With that change alone, seed 24047631 passes on 0.2.0.
 
 Two more ways to starve turned up. An update that read its key only after its call claimed nothing, because each new
 try forgot the last one's reads. And with slow chains alternating with plain writes on one key, chains noticed their

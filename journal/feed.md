@@ -18,17 +18,52 @@ since its blocks are used meanwhile.
 **Second mistake:** a header of the old format has no hash of changes, so the reader dropped the group's rows when it saw one. A
 new leader's first, empty block had that format. Every election would have cost a refill. An unchanged root now passes.
 
-## At 120 groups
+## Relays
 
-`simulate scale --groups 12,120 --readers 0.2 --reads 100 --updates 100`, at aea7bc8, counts all traffic and not only the feed's.
+Every reader heard every group, so batches grew with their product. On separate machines a batch costs each end about 25 µs,
+and the block in it a few. At 50 rounds a second, 120 groups, 32 readers and 600,000 pages a second, the arithmetic is:
 
-| Groups | Readers | Batches a second for each group | The busiest node's | A read with a token: p50, p99 |
-|--:|--:|--:|--:|--:|
-| 12 | 3 | 1,281 | 3,254 | 2.6, 3.6 ms |
-| 120 | 24 | 2,857 | 7,559 | 3.6, 4.8 ms |
+| | Batches a second | Into one reader | µs a page |
+|---|--:|--:|--:|
+| Each group to each reader | 192,000 | 6,000 | 16 |
+| Every reader relays four groups | 55,600 | 1,750 | 4.6 |
+| **A relay for 12 groups** (739994b8) | 21,500 | 500, or 1,050 on a relay | 1.8 |
+| One relay for all, the least | 7,550 | 50, or 6,000 on the relay | 0.6 |
 
-Every reader hears every group, so the feed grows with their product. It is sound at this size, and no call failed. Well beyond
-it, readers should pass blocks on to each other, or follow only the groups that they read, as other nodes already do.
+One relay would keep the old load on one thread, send 31 copies of everything, and be every group's point of failure. Hubs
+were not used, since their threads run consensus. A group now also keeps one follower eager, where it kept four.
+
+**The hop costs no time.** A frame needs the groups' words, which pass through a confirmation and the hubs after the blocks have
+left. It also needs its last group, so a relay holds a round until it is whole, or for 10 ms. `simulate scale --groups 48
+--replicas 5 --readers 0.27 --reads 50 --updates 100` counts all traffic, before and after:
+
+| | Batches a second for each group | A read with a token: p50, p99 |
+|---|--:|--:|
+| Direct | 1,724 | 3.4, 4.6 ms |
+| Relayed | 1,178 | 3.4, 4.7 ms |
+
+A relay is one more source, so the rivals above are all its failover. It keeps 256 to 512 KiB of each group and sends 8 MB a second
+of it. Past either it refuses, and the subscriber goes to the group, so it needs no credit. One relay that is late with every group
+leaves no group trailing another, so lateness is also judged by the seals, which come another way. On one machine with 4 cores,
+15 processes were too crowded to show any difference in CPU.
+
+**A mistake that it showed:** a follower heard of an idle group's seals only with the next heartbeat, up to 130 ms later. A
+read at such a frame fetched its rows, and feeds moved to the leaders. In 25 calm simulated runs there were 97 moves, and none once
+an eager follower was told at once (2e746f57).
+
+**What is left is applying rows.** At 120 groups and 590,000 pages a second on separate machines (5fc3e8ee), a reader's replica thread
+took 0.5 cores, or 27 µs of a page's 440. In two profiles of about 800 samples:
+
+| Of that thread | % |
+|---|--:|
+| Applying rows, and freeing their old versions. A quarter of it is the bitmaps of free cells | 56 |
+| Sockets and TLS, for the feed and for all else | 26 |
+| Reading blocks and checking digests | 4 |
+| Relaying, watching and planning | 1 to 2 |
+
+Every reader applies every update, so this part of a page grows with the number of readers, and the goal of no growth is missed. By
+those figures the thread is full near 120,000 updates a second. It also waited for a core half as long as it ran. Several
+writers would need a store in parts, each with its own cells, and would save no CPU. Readers that hold shares would.
 
 ## Filling
 
@@ -53,6 +88,9 @@ SHA-256 is about half of the check, since the tree hashes each value alone. Reme
 table of small rows from about 170 to 130 ns a row, which is near this machine's noise. The writer's time for large rows went from 0.1 to
 1 µs between runs of the same code, which suggests the first touch of fresh memory on a virtual machine. On separate machines that were about
 half as fast, the first row's code took 44 to 56 s. The same rows arriving as a bulk load, through the feed, kept up with a load of 38 s.
+
+Among 120 overloaded groups, restarted readers took 29 to 39 s, on a thread that the feed half filled. Asking for 32 pieces at once in
+place of 8 gained 8% in the simulator, and was not kept.
 
 ## Serving rows under overload
 

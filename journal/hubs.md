@@ -45,6 +45,33 @@ Now a leader has its group time round trips only when its echoes take over 50 ms
   crowded took a group from 4,561 batches a second to 2,819.
 - **The first test of a slow leader fired in idle groups**, where an echo waits for a batch to ride on. A report now says how long it held the echo.
 
+## When frames are late
+
+On 120 groups the release collapsed, and its readers each sent 2,000 questions a second. A read that had waited asked every group
+that it touched, and every leader asked three random groups, each at its leader and at a random replica. All carried the whole table.
+
+The figures are from `LateFramesTest`, on 48 groups of one with 200 updates a second, each followed by a read of ten cells with its
+token. They count questions in 2 s.
+
+| Change | Fault | Before | After |
+|---|---|--:|--:|
+| A reader asks only groups that lack something, 125 times a second, and else asks one hub for an anchor, which dates them all | 100 ms between all voters | 1,307 | 346 |
+| A leader that hears its hub leaves the chase to it for as many times longer as there are sections | One group cut off: the questions to it | 1,481 | 561 |
+
+Every read was answered in the first case, before and after. Asking only those that lack something gives about 700, and the budget the rest.
+The reader's old rate grew with the groups, and the new one does not.
+
+- **Taking the table out of questions** was the first idea. But it is how two groups that are cut apart hear each other through a reader.
+  With a budget, and a merge that skips known words, it costs a fraction of its batch. It is left out only of a repeat within 30 ms.
+- **Asking two fixed groups whenever many are late** did not pay. With hubs slowed by 200 ms, leaders asked 1,114 distinct peers in place
+  of 1,168, since most are their own section's, which a lone update asks anyway. It was not committed.
+- **The price:** with a tenth of 64 groups' nodes killed and a tenth slowed, the second after the strike had 82% of its updates within 300 ms,
+  against 99.9% before. Both were whole from the next. That is one seed each.
+
+A page's frame was judged by three passes over its groups, and a page touches about 40 of 120. A view now says whether its stable frame
+suits any groups at all, which it nearly always does. A reader also built a view for each batch of its feed, and now does so only if the frame
+moves. Neither was timed by itself. Before them, building views was 11% of a simulation of 120 groups.
+
 ## Pacing stays, for now
 
 A node whose reads wait for rows still rests between turns. With `peak.toml` on 4 groups of 3, two readers with stores of 16 MB, links of 1 ms

@@ -87,3 +87,17 @@ acknowledgements, but would delay the first call after a quiet spell.
 84 nodes with no application, both compilers and 512 MiB heaps, on 24 cores of a crowded machine, took 0.73 cores in their fifth minute, in one sample of 15 s. The
 replicas' threads took 0.37, compilers 0.22, syncs 0.09 and the [director](collector.md#with-readers) 0.02. Lanes did not show. So the goal of 0.5 is missed,
 mostly by compiling.
+
+## Beside the release
+
+Two clusters of 2 groups of 7, with no application or readers, ran side by side on four shared cores, in two runs. The figures are cores for 14
+nodes, of which the compilers took about 45%.
+
+| | Seconds after the start | `d6404a1` | New |
+|---|---|--:|--:|
+| With polls of wall clocks | 60 to 150 | 0.26 | 0.30 |
+| The polls ride on heartbeats, and a follower with no calls leaves their protocols out | 60 to 210 | 0.24 | 0.23 |
+| The last minute of that | 150 to 210 | 0.16 | 0.17 |
+
+The later run also has whatever else had changed meanwhile. A follower still wakes for four blocks, their syncs and four heartbeats a second, and its
+code is still being compiled after three minutes. So the goal of 0.3 cores for 84 is missed. Without the heartbeat between two blocks, a follower would count as out of touch.

@@ -15,13 +15,35 @@ HTTP, reads and consensus shared one thread. So a reader could use one core, and
 
 Only the last was built. Netty's `ManualIoEventLoop` takes its owner once, but its epoll and NIO handlers allow a change of thread, so
 `PolledLoop` is a small loop of our own around them. A lane runs service code only outside Netty's call stack, between two writes of
-one counter, and meanwhile touches nothing of the lane's. The watchdog takes the lane by winning that counter.
+one reference, and meanwhile touches nothing of the lane's. The watchdog takes the lane by winning that reference.
 
 - **The watchdog has no thread.** It rides on the replica's turns, so an idle lane wakes nobody.
 - **It counts processor time.** By the wall clock, every crowded or paused machine would replace its threads.
 - **A relieved read goes on.** A cold JVM can spend 100 ms loading classes, and that read should still be answered.
-- **The refusal is `over_budget`.** `deadline` would send a client to stall the next node.
+- **A runaway's refusal is `over_budget`.** `deadline` would send a client to stall the next node.
 - **A restart is an `execv`.** Exiting would leave a node that was started by hand dead.
+
+## One way in
+
+Clients' reads and relayed ones each had their own shedding, list of stalls and verdict, and only the second was in `core`. They disagreed.
+Relayed reads had no limit for one method, so a voter could stall a reader until it restarted. Both verdicts used the wall clock, and one
+blamed every call of a method for three stuck ones.
+
+| Option | Why not |
+|---|---|
+| Mend both lists | They had already drifted apart once, and the simulator would still see only one |
+| Send clients' reads through the replica's thread too | Two changes of thread for each page |
+| An `Intake` in `core` for each lane, which outlives a stalled thread (**kept**) | |
+
+The compare-and-set now brackets one step, not a turn, so the queue can stay with the lane's thread and still pass whole to the next. The
+replica's thread no longer times or re-gives work. The simulator prices a step (`Processor.priceSteps`), so stalls and shedding have scenarios.
+
+- **`over_budget` takes processor time that the same call has used**: three quarters of its deadline, so that a runaway on an idle core is
+  blamed in time, and at least 750 ms, so that a short deadline on a cold JVM is not.
+- **Refusing on arrival alone was not enough.** A burst of 4,000 reads on a lane that had just become slow was let in whole, since the estimate
+  knew only the old pace. So a read is also dropped at the head of the queue if it has waited a quarter longer than allowed.
+- **An update under which one node has died runs again.** Refusing it protected the majority from a call that ends processes, but leaders are
+  killed far more often than that. It waits 2 s, so that a restarted node is back before the second try, and a second death refuses it.
 
 ## Scaling
 
@@ -51,7 +73,71 @@ its settings changed every 3.5 s, five times each:
 | Tied, and sleeping 0.3 ms before each wait | 189 to 196 | 4 to 5 |
 | Not tied, and sleeping 1 ms | 166 to 186 | 9 to 11 |
 
-A millisecond of delay buys 4% at most, so a read waits for nothing.
+A millisecond of delay bought 4% at most, so at that cost of a page a read waited for nothing.
+
+## Few lanes, and fewer wake-ups
+
+On separate machines a reader's lanes were switched in about once a page, and four lanes set by hand beat the default by 27%. A wake-up here costs
+about 20 µs, in the kernel and in cold caches, and it counts for more as pages get cheaper.
+
+| Way to keep lanes busy | |
+|---|---|
+| Give new connections to the first lanes | A pool opens its connections long before the load that it will put on them |
+| One thread polls several lanes | A lane's watchdog, intake and epoll all assume a thread of their own |
+| Each lane gives load to the idlest | It cannot even out two full lanes, so clients that never pause would wait unequally |
+| Number the connections, and deal them over the lanes in use (**kept**) | With all lanes in use it is the old placement |
+
+A connection moves after a reply, once it has no request under way, so nothing in flight changes threads. One that always has a request in its pipeline
+never left at first. It is now not read until it has arrived. The price is that a stalled read holds up a larger share of a lightly loaded node's clients, for its 150 ms.
+
+These are of one warm reader with TLS, on two cores of a crowded virtual machine, under anonymous product, search and seller pages at random times from a pool
+of 64 connections. Its settings changed every 0.4 s, ten times each. Ratios are medians within a round, and the generator checked only each status.
+
+| Lanes in use, and their pace | At 4,000 pages a second: CPU, and switches a page | At 6,000, on a later engine |
+|---|---|---|
+| Four | 1.22; 0.79 | 1.27; 0.69 |
+| One | 1 (125 µs); 0.43 | 1 (122 µs); 0.21 |
+| One, polling every 1 ms | 0.96; 0.19 | 0.91; 0.10 |
+| One, paced by `Batching` (**kept**) | | 0.95; 0.14 |
+| Lost: one, polling every 0.5 ms | 1.09; 0.37. It often slept twice for a batch of two | |
+| Lost: one, waiting with no timer | 1.06; 0.41 | |
+
+A fixed pace would cap six clients that wait for each reply at 6,000 calls a second, where they get 55,000. So `Batching` holds up at most an eighth of the
+connections in use, and waits only for four requests or more.
+
+### What is left
+
+These are shares of a lane in a profile on separate machines, at 147 µs a page, before the last two rows were changed.
+
+| Part | Share | |
+|---|--:|---|
+| The kernel's send and receive | 10% | One of each for a page. io_uring would save only their entries, about 1.5%, and Netty's cannot pass to another thread. Not built |
+| Waiting and waking | 5.4% | Above |
+| BoringSSL | 5% | AES is 0.6 of it. The rest is its books and a copy |
+| Netty's parser; the pipeline; routes and the key's hash | 2.4%; 1.3%; 1.4% | Heads differ by token, length and deadline, so to keep parsed ones takes a second parser. To skip parsing altogether saved 1.7 µs on a full lane. Not built |
+| Taking four buffers from the pool | 2.2% | `HotBuffers` lends the same few again. In local readers' profiles that went from 0.8 to 1.1 times the parser's share to 0.2. In the hot loop of `bench stages` it gains nothing |
+| Jackson's generator for the heights and the token | 2.5% | They are written like the result now |
+
+In `bench stages` a full lane takes 3.9 to 5 µs on the way in, where a bare socket and AES take 0.9 to 1.1, and 6.8 to 7.6 on the way out, against 6.4 to 6.7.
+
+### Other workloads
+
+One reader of two lanes with TLS, 0.2.0 and this release in turn, on the same crowded machine. `wrk` ran twice for 2 s, and each client made 200 or 300
+calls one at a time.
+
+| | `wrk`, 6 connections: µs of CPU | 64 connections | Java client: median µs | TypeScript client |
+|---|---|---|---|---|
+| `probe`, one row | 21, 24 → 22, 23 | 22, 26 → 23, 23 | 490 → 477 | 663 → 678 |
+| `feed`, a timeline of 31 scans | 130, 132 → 96, 97 | 111, 132 → 111, 112 | 1,023 → 1,023 | 594 → 590 |
+| `documents`, 100 rows under string keys | | 82, 92 → 65, 92 | 658 → 642 | 607 → 581 |
+| `probe`, a value of 90 KB, on 8 connections | 656, 791 → 502, 532 | | 7,506 → 7,143 | 2,295 → 2,064 |
+
+The large value was furthest from its limit, and [measuring its text](codecs.md#long-text-and-what-did-not-help) has been mended since.
+
+## Libraries for metrics and logs
+
+Prometheus's own histogram replaced ours. To collect one waits for lanes that are recording, so the thread for reports does it. `LineLogger` stays. Logback took
+310 ms of CPU to write its first line, against 41 to 59, which every node and command would pay, and it has no encoder that escapes `key=value` pairs.
 
 ## Overload
 

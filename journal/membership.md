@@ -11,14 +11,45 @@ added later. Worse, nothing noticed an edit: with `groups` changed from 1 to 2, 
 | A group that holds it for all | One order of changes | A new node must know the list before it can ask for it. That group's loss would stop changes that have nothing to do with it |
 | **Numbered epochs that travel on the links** | Links already sent replacements ahead of any batch. No change to the log | Nothing elects the one who decides |
 
-I chose epochs, and built neither of the others. The operator's command decides, and `cluster.toml` is its log of intent: the file is
-written first, and all that follows can be repeated. Quorums change by one vote, and the next change waits until each group has
-committed an entry under the present epoch.
+I chose epochs. Quorums change by one vote, and the next change waits until each group has committed an entry under the present epoch.
 
-The price is the missing election. Two operators with two copies of the file can begin the same epoch differently. A lock guards one
-folder, both commands tell the same node first, and nodes refuse a link whose account differs. That node was once the first that answered,
-which split the cluster if the two commands saw different nodes as down. It is now fixed, and a change waits for it. Two holes are left:
-nodes that leave are told before it, and may include it, and a node that starts takes its file's epoch without asking.
+## Who decides an epoch
+
+At first nobody did. The command wrote its file, and told one fixed node before the others. Nodes that leave were told before even that one, so
+when two operators removed different groups, the refused command still ended its group. A restart with a refused file split the cluster too.
+
+| Option | For | Against |
+|---|---|---|
+| Paxos among the nodes, run by the command | Needs no leader | A second consensus, whose promises a lost or old disk would forget |
+| Every group commits the change | No group is special | Two commands can each win some groups, and any group's outage stops all changes |
+| **One row in the lowest group's log** | Raft, with its rules for bad disks, and 60 lines | That group needs a majority, even to be removed |
+
+The epoch after a list is decided by that list's lowest group, so the duty passes on when that group goes. The row holds the whole next list and the
+command's name. Holding only a hash would have wedged the cluster if the winner's folder were lost. Nodes do not take the list from the log by
+themselves, because a new group must run before replies begin to wait for its seals.
+
+A group must retire before its removal is proposed, since retiring may be refused and an agreed epoch cannot be. A reservation of the epoch would have
+outlived a killed command. So a retirement names its epoch, and lapses once the group sees a later one. My first design read that epoch from the
+leader, and then the loser's next poll retired the group afresh.
+
+Version 2 has no such row, and its leaders cannot read the command, so this release's commands change nothing there but the version.
+
+`replace` does not use the row. It must work in a group that has no leader, which may be the lowest. It tells the slot's siblings one by one
+before anyone else, and any two fences share one of them, so only one of two commands goes on. If the two see different siblings as down, those
+may differ until the command is run again.
+
+## Old folders and disks
+
+`init` wrote a vote and a first log segment, and the node went on in those same files. A second copy of its folders overwrote both on every host, and
+the cluster came up empty and healthy. A marker file could have noticed that, but only after the loss. Now a running replica uses neither name, so the
+copy is harmless. The log leaves segment 1 at the first start, which also protects folders that earlier releases wrote. A copy that deletes `data/`
+leaves no witness on the host, so `deploy` deletes the first votes in the operator's folder, and later copies of it are blank.
+
+A disk from when its group had one replica is a whole group by its own account. It led at once, before its peers' next dial, and acknowledged updates
+that the group never had. It knows nobody to ask, so it can only listen: 2 s covers a peer's connection timeout and longest backoff. That is the one
+place where safety rests on time. An answer from another group ends the wait, but only from a node that is past its own: all the groups of
+one host may have gone back together. If it has led alone, its terms may outrank the real group's, and marking it blank is not enough, since a blank replica
+with the best log still wins. So its files are set aside.
 
 ## Arrays that outlive a topology
 
@@ -52,8 +83,8 @@ once, and I do not know each one's share. In the simulator, where code is never 
 - **A message failed with the next one's error** (seed 1020 at `df82d13`). An inbox kept its trial when an earlier message became the next again. A trial now
   belongs to one sequence number. A discarded block brings an ended inbox back beside its successor, so two tried one message. `DiscardedMessagesTest` scripts that, and fails without the fix.
 - **A new group denied a service** (5 of 100,000 seeds at `b6c3262`, such as 21079575). It was founded from a follower that had yet to apply the first deployment, and said
-  `not_found` until the command equipped it. A new group with no applications now says `unavailable`. One that has missed a *later* deployment can still deny what that one added, until
-  the command has equipped it. Closing that needs a mark in the founding state which only equipping clears. I have not built it.
+  `not_found` until the command equipped it. One that missed a *later* deployment denied what that one added. The founding state now has a mark, under which
+  a group says `unavailable` instead. It is cleared when an older group, which knows of the new one, finds that both run the same releases.
 - **A kill of the first node to be told ended the command.** The test that kills a node in the middle of a resizing found it.
 
 Two planted bugs, a vote for a replica that is still copying and two votes changed at once, failed 1 of 1,500 seeds and 3 of 1,411. That is thin, so each also has a scripted scenario.

@@ -1,6 +1,6 @@
 # The node's loop, and what a batch costs
 
-Clients' sockets and reads have since left this loop for [lanes](lanes.md).
+Clients' sockets and reads have since left this loop for [lanes](lanes.md), and it is no longer paced.
 
 ## The problem
 
@@ -28,6 +28,21 @@ shared 32-core virtual machine. One run each, after 25 s of warm-up.
 `strace` showed one `epoll_wait` and one sleep for each turn, and one `sendto` and one `recvfrom` for each batch. With
 TLS, `perf` put 65% in the kernel, 20% in Java and 10% in BoringSSL. So a leaner pipeline could save a fifth at most,
 and the number of batches is what matters.
+
+## Jobs on the replica's thread
+
+A block passed to a worker and back six times in a group of 7: four syncs, the leader's run and the reproducer's. Each passage costs two
+wake-ups and a turn from cold caches, which is as much as a quick job. But a disk can stall, and service code can run for a second.
+
+| Option | |
+|---|---|
+| Run jobs in line, and let an election deal with a stall | Not built. A stall of all disks would depose every leader, and an update could stop consensus |
+| A watchdog that looks every 20 ms | Not built. It wakes as often as the jobs do, and every group's replies would wait out a leader's hiccup |
+| **A second thread that sleeps on a kernel timer**, which is set for 4 ms before each job and cleared after it | Two system calls and no wake-up. [It gained](cheap-voters.md#a-second-round) 7% for syncs and 4% for updates |
+
+If the timer fires, the second thread takes the replica and its sockets, and the first finishes the job as a worker would. Jobs go to the
+workers until four in a row have taken under 3 ms, and whenever the replica's thread is over half busy, as on a hot leader or a starved machine.
+Only Linux has the timer, so elsewhere they always do.
 
 ## An ahead-of-time cache, not made by the build
 

@@ -52,14 +52,35 @@ carries the count.
 | Send rows from every old shard to every new one | A second copying protocol, between all pairs of groups |
 | Multiply or divide the count, so that rows stay in their group, and then move shards | Chosen. A key's shard is a remainder, so that holds for any multiple |
 
-A row's shard key is inferred. A wrong part fits one row once in *N* shards, so it must fit enough different values for odds of 10,000 to one,
-and the copy then checks every row. Quillmarket's `catalog` is refused, for `by_seller`.
+### Whose a row is
+
+0.2.0 inferred each table's shard key from its rows, and checked the guess on every row. That was wrong twice. Each shard's counter also
+stored its last customer, which fitted all 8 rows: after a split numbers began again, and 12 of 256 bills were overwritten. And a constant field
+fitted a tenant's 5,000 rows by a chance of one in *N*, and took them to another shard.
+
+| Option | Verdict |
+|---|---|
+| Declare any part of a row, and check that it picks the shard | Both faults pass that check, if the wrong part is declared |
+| Declare a function of the row | Two versions' functions cannot be compared, and no message could name the part |
+| Declare a part of the row's **key** | Chosen. No row can change owners, and two owners' rows never have one key, so a merge cannot collide. A table with its owner only in the value must be copied once |
+
+A put is held to the update's own shard key, and not just to its shard. Otherwise a wrong field, or a batch under one key, works by chance
+until the next split. Rows from before the declaration never met that test, so `deploy` reads them, and also refuses a field if the methods
+mark another field of the key by name.
+
+A table of each shard's own blocks resharding while it has rows. Copying it to every heir is right for a counter and doubles a total. Leaving it
+with one heir is right for a total and restarts a counter.
+
+For bulk loads, hashing in the clients would need each key's Java type, which JSON lacks: a UUID and a string look alike. Sending each row on as a
+message acknowledges it before it is stored. So a node names each row's shard, at the price of sending each batch twice.
+
+### Messages
 
 Messages were the hard part. Letting old and new addresses be in flight together needed gates between queues, and a rule that new shards stay
 put until every sender has heard. Instead every group holds back new messages to the service until the counts of sent and received agree, and
 checks them again once frozen. That needs every group to be up, as a deployment does.
 
-Not done: merging queues, and sharing out a shard's own timers. Both are refused.
+[Timers and queues](failed-messages.md#timers-in-a-resharding) have their own entry.
 
 ## Under load
 
@@ -68,7 +89,11 @@ shards to 10, a group was added, and 14 shards moved. No request failed, and non
 The run broke the file's own rules: updates' p99 was 217 ms, the slowest checkout took 541 ms, and 3.6% of reads after a write were late. How much of that
 was the machine is not known. Growth to 12 groups of 7 at half the peak has not been run.
 
+A report that resharding 500,000 rows held an update for 1.15 s did not repeat. With eight clients updating in a loop, on six nodes that shared four
+cores, the slowest update of four splits and merges took 191 to 292 ms. The last step copies only the changes since the copy caught up.
+
 ## What the tests catch
 
-Random seeds move `probe`'s cells among their faults, and each of seven planted bugs failed within 314 seeds. `probe` has no shard keys, so resharding
-has a seeded scenario of its own. One planted bug there survived at first: the edit made the read loop until it was refused, which was safe.
+Random seeds move `probe`'s cells among their faults, and each of seven planted bugs failed within 314 seeds. `probe` has no shard keys, so a quarter
+of the seeds also deploy `tallies`, and split, merge and move its shards while groups and replicas come and go. Each owner repeats an update until it is
+acknowledged, so it knows its rows exactly. Messages and timers have a seeded scenario. One planted bug there survived at first: the edit made the read loop until it was refused, which was safe.

@@ -2,6 +2,48 @@
 
 Table copies and readied rows have been replaced by [the store](store.md), and by [the engine's prefetching](engine.md#learning-what-to-prefetch).
 
+## What a miss costs
+
+With room for a quarter of the rows, a page of the peak lacks five, and half of all pages wait. These are estimates, in µs a page, for 12
+groups, six readers and 60,000 pages a second:
+
+| | Limit | Why |
+|---|--:|---|
+| Five rows: finding, encrypting, copying | 5 | Their misses overlap |
+| Batches | 25 | 72 round trips every 4.8 ms, each with four ends of 25 µs |
+| Running the halted calls again | 3 | Their callees that had finished do not run |
+
+So the number of batches decides, and it depends on time and not on rows. `CrowdedMissesTest` makes 7,200 reads of 8 groups in
+0.3 s, and each misses. Its counts:
+
+| Change | Fetches | All batches | A read's mean |
+|---|--:|--:|--:|
+| None | 6,997 | 2,089 | 3.1 ms |
+| One fetch for each group and round (8be3d319) | 1,038 | 2,089 | 3.1 ms |
+| And a round of 0.4 ms for each group (the same commit) | 766 | 1,545 | 3.5 ms |
+
+A replica also serves a fetch without a turn of consensus (f6cd65ac), and a reader's threads wake once for a round (59080cff). Serving on
+another thread was not built: it would add two hand-overs, and finding the rows was only 6% of a replica's thread.
+
+On real processes, with 4 groups of one, scale 0.1, 3,000 pages a second, TLS and round trips of 2 ms, all on 4 cores of a busy machine:
+
+| The reader | Its lanes, ms a second | Its replica's thread | That thread's wake-ups | All nodes, µs a page | p50, p99 in ms |
+|---|--:|--:|--:|--:|--:|
+| Full | 610 | 138 | 1,939 | 595 | 0.6, 5.8 |
+| A quarter, without those changes, twice | 901, 869 | 269, 258 | 2,822, 2,985 | 738, 735 | 8.4, 36; 8.3, 48 |
+| A quarter | 898 | 250 | 2,291 | 727 | 8.4, 24 |
+
+With four groups the pace never binds, and only the wake-ups are outside the noise. Three more runs, one of them beside a build, had a p99 of 61 ms or more. The
+reader cost 1.5 times a full one. Two thirds of what its lanes add is lookups, since a full store has no room for hash indexes of its large tables.
+
+**Lost:** prefetching again before a second run, with the fetched rows as clues. Descents fell from 6.3% of a lane to 1.3%, but the
+guessing took it back: later passes were 0.91 of first ones, with it and without.
+
+**At ten times the state,** in the same memory, no table of products fits. A page then lacks 10 rows or more, and nearly all pages wait,
+for scans too. Batches stay as they are, and the limit is the reader's replica thread, which keeps each row, under a budget of 60%. The groups
+keep all state in memory, so **at 100 times** there are hundreds of them. A round then lasts 20 ms, and a batch carries a few rows. That needs readers that hold
+shares and ask each other, or a tier on disk. Neither is built.
+
 ## The problem
 
 With [pools](pools.md) a round trip was about 3.5 ms, and a product page needed four in a row: the product, then its price

@@ -108,3 +108,12 @@ plainest: `HashMap.clear()` walks the whole table, `headSet(x).size()` counts, a
   needs no list.
 - **NaNs and conflicting date fields** get one form. Both change bytes that the digests of old blocks cover, so those blocks run
   inside `Version1.replay`, where the old forms hold.
+
+## Hashes, normalization and currencies
+
+Applications needed these, and the JDK's answers can depend on its build. SHA-256 and its HMAC are fixed by their standards, so only
+the provider is pinned. Currencies' digits come from a table of 232 codes. Normalization never changes for assigned
+characters, so a list of Unicode 16's 731 ranges is enough, where ICU would add a large library. The prices are estimates.
+
+Named time zones are still refused. `ZonedDateTime` takes its rules from the JVM's one provider, so pinning them means
+shipping the zone database, installing it in every JVM that runs service code, and a way to update it at one height.

@@ -1,8 +1,91 @@
 # From 12 groups to 140
 
-This is the story of the grid, which [hubs and readers](hubs.md) have since replaced.
+First comes the collapse of 0.2.0 on 120 groups. The rest is the story of the grid, which [hubs and readers](hubs.md) have since replaced.
 
-## The problem
+## Work that takes time in the simulator
+
+0.2.0 held its simulated load on 120 groups, and collapsed on real machines within 8 s. Simulated code took no time, so no fallback
+could cost more than it saved.
+
+| Option | |
+|---|---|
+| Charge the real time that the code takes | A seed would no longer replay, and one JVM's warm code says nothing of 840 cold ones |
+| A price for each turn | It existed, but a turn that fetches a thousand rows cost as much as an empty one |
+| **A price for each thing that a node counts** | Chosen. `core` needs no hooks, and new work gets a price in one line |
+
+A batch has the 25 µs that was measured on small virtual machines, and a page about the 100 µs of a reader of 0.2.0. The other prices are
+estimates: 1.5 ms for each end of a new link, 2 µs for each end of a fetched row, and cold code that is eight times slower. Only a
+reader or two are simulated, each with a real one's reads. So voters see a small part of what 32 readers would ask of them.
+
+**Links were the surprise.** Counting the first message on each new link showed it:
+
+| Simulated | New links | From voters' fetches | Effect |
+|---|--:|--:|---|
+| A strike on 64 groups of 5, first 2 s | 8,700 | 8,100 | Voters then followed groups for 4 s |
+| Cold code on 120 groups of 3, first 2 s | 39,500 | 38,400 | Voters' threads were 95% busy, no update was answered in time, and calls still failed 7 s later |
+
+A voter that runs a page in a reader's stead needs a link to each group that the page touches. Each voter had a budget of time for such
+pages, but its first few pages open all the links, and all voters do that at once. `LinkBudget` lets one open eight a second.
+With it the same cold start opened 11,800 links in those 2 s, voters' threads were 46% busy, 87% of updates were good from its second second, and all
+calls from its sixth. It has a price: the pages that voters had begun to serve in the third second were now refused until the reader was
+back. The two runs are one seed each, and other changes lie between them.
+
+**The strike** on 120 groups of 5, with two readers, had every call good again from its third second, and opened 1,000 links. **The start of that run's load broke the
+line**, before any fault: it steps to 3,000 updates a second at once, and each of the two readers relays 60 groups. Their threads were full for two
+seconds, in the second of which 70% of reads were good. The likely cause is the short blocks that last until a crowd is noticed. A least interval that grows with
+the groups has not been tried.
+
+**A page on 120 groups** makes the same 89 calls as on 12. In `bench stages --scale 0.02` it took 76 µs with `--spread 10`, against 60, in one noisy
+run of each, and the first under a profiler. Most of the difference was in lookups, over ten times the tables, and in calls. Its heights were 3% of it,
+and their names are now made once.
+
+A starting node also drew a new stranger every 50 ms to ask for the time, for as long as its start lasted. It now does so only for the first
+300 ms, and then every 2 s. A simulated start is over by then, so that gain was not measured.
+
+## 840 voters and 32 readers
+
+One run of `tenfold-steps.toml` at 5fc3e8ee, with seven voters on each four-core machine, on slow and uneven hosts. It did not collapse,
+and none of 51 million pages was wrong. At the top step it served 590,000 a second and refused 6%. After the strike almost no
+page was good for 9 s, and 22 s passed before the share was back over 85%. The counters cover the whole run, so what follows
+dates things by the logs and infers the rest.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Dips in seconds 27, 54, 65, 99 and 105 | Each is at a change of leader. In `g62` the lead went back to a slow preferred replica about every 35 s, and twice left it again within 3 s. `auth`'s did the same during the strike | A replica that was too slow as the leader declines for 10 minutes, not 30 s |
+| 571,000 replies released by the clock, 2.5 million fallbacks refused | A group that is over `hold_ms` late is in doubt with all others. The stable frame moved on without it, so each page that touched it ran, fetched from it and waited | Readers keep to the last whole frame for 1.5 s (`Refuge`) |
+| Relays sent 2% of the feed's bytes. There were 37,000 moves, and every reader had a link to every voter that was killed | A feed was overdue when it trailed the *quickest* group, so a slow group always had a rival on trial | A feed is compared with its own group's word |
+| 15% of a reader's own thread went to judging waiting reads | Each exception in a word scanned the touched groups | One lookup. Not timed |
+
+We had suspected the 3,511 feeds that lost track of their group. All were over 100 s before the load.
+
+In `simulate overload --groups 19 --replicas 5 --readers 2 --cause strike`, with two seeds, these changes together took the strike's first second from
+96% of reads good to 100%, and their p99 from 189 ms to 1.5. Updates were as before. With one group's own links slowed by 40 ms,
+a reader took two feeds of it 67% of the time. Comparing with that group's *seal* left 45%, since its leader tells the hub
+before its followers know. Its *word* left under 10%.
+
+**Not cured:** a group that stays over `hold_ms` late for longer than 1.5 s still costs every page that touches it, since no frame is
+then known to be in order. `auth` probably did, for 9 s: pages began to return just after its last change of leader. Waiting on for
+a group that is late but advancing would keep the pages, and was not built because it gives up the bound on every other group's
+updates. Never handing back under load was set aside too: a rolling restart would leave the leaders on a few hosts.
+
+## The second run, and a quarter of the size
+
+| Run | Top step: pages a second | Within 300 ms | p50, ms | µs a page | After the strike |
+|---|--:|--:|--:|--:|---|
+| 30 groups, 8 readers, base 150,000 (400ea9a5) | 157,000 | All but a few | 9 | 310 | Whole after 6 s |
+| 120 groups (5fc3e8ee) | 590,000 | 80% | 122 | 440 | Almost no good page for 9 s |
+| 120 groups, with the changes above (80882e44) | 603,000 | 70% | 108 | 453 | Almost none for 7 s |
+
+So the changes showed no clear gain, though the two runs had different machines. Both were void for late generators. `auth` still failed
+23% of its logins, so the limit of three unreproduced blocks was not the cure that we had guessed.
+
+In the second run the voters' own threads ran for 87 cores and *waited* for 111, on machines that were 56% busy: seven JVMs and a tunnel
+wake together at each tick. The optimising compiler took another 30 cores, four minutes after the start. There were 67 elections, 19 of
+them in groups that nobody struck, and staleness had a p99 of 1 s even at half the rate. Our reading is that some leader of the 120 is nearly
+always late, and every reply waits for it. Untried: a higher priority for the replica's thread than for the compilers, more cores for
+`auth`'s group, and leaders placed by how quick their hosts are.
+
+## The grid's problem
 
 On small virtual machines a batch costs about 25 µs in the node and as much again in the network, so a node can afford
 about 5,000 a second. Every node fetched from a replica of every group and forwarded updates straight to every leader.

@@ -16,6 +16,12 @@ P3 says that one order of updates explains every answer, across groups. It has t
 The plain `probe` could not show a missed conflict, a stale range or a chained handler, so it gained a guarded `record`,
 ranges, `remove` and `delegate`.
 
+## Planted bugs
+
+A seed that passes says nothing unless a wrong system would have failed it. So a rule gets a planted bug: one edit of a file of
+`core`, compiled by itself and loaded in place of the original. The product thus has no switch that makes it wrong. A hunt takes
+minutes, so an ordinary build checks only that each edit still applies, and `-Dplanted` hunts.
+
 ## What it found
 
 Eleven protocol bugs, each now with a test: the last in `OutboxTest`, the others as stories in `RegressionTest`. None
@@ -250,12 +256,12 @@ updates a second for each node, over one simulated second. Batches and bytes are
 The worst node's batches grow by about 240 a second for each group. A leader tells every other leader of each seal, 200
 times a second.
 
-## A seed that still fails
+## One seed in 100,000
 
 At a470a979, seeds 24,000,001 to 24,100,000 had one failure: 24047631, `CALM_GROUPS_SERVE`. An update that reads its own group, on a
 hot key, ended in `conflict` at its deadline, while links between groups were cut and clocks jumped about ten times a second. Nothing
-was wrong or lost, but P8 says that it should have been served. The cause has not been found. A try stops claiming its rows while it may
-await a silent group, which is the first place to look.
+was wrong or lost, but P8 says that it should have been served. The leader had taken a slow reader for one that awaits a silent
+group: see [claims on a hot key](fault-checks.md#claims-on-a-hot-key).
 
 ## Cost
 

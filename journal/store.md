@@ -41,8 +41,58 @@ that nearly fit from being copied and dropped in turn".
 | A scan of 10 rows, prefetched and not | 0.9, 1.4 µs | Cannot |
 | A changed row | 1.2 µs, and 2.4 before values were patched into a copy of the leaf | Not built |
 
-**So the hash table is still about twice as fast,** which is some 12 µs of a page. It would cost half as much memory again, a second
-structure and a slower fill. That is the next thing to try if readers' CPU matters more than their memory.
+So the hash table was about twice as fast, and with everything else trimmed, lookups and scans came to half of a page.
+
+## A hash index beside the leaves
+
+| Option | Memory | Why, or why not |
+|---|--:|---|
+| Slots of 32 bytes and a second copy of every long value | Twice | Built as a trial. Too large |
+| Tables that nobody scans kept only in a hash table | About 1.1 times, *est.* | Not built. It needs its own versions, growth and fill, and a table's first scan would be fetched until it had been copied again |
+| A slot for each row that points into its leaf | About 1.2 times, *est.* | Not built. Two misses for every row, and a changed leaf moves 16 slots |
+| **Buckets of one cache line, with small rows in them and pointers to the rest** | 1.3 times | One miss for a small row, and only its own lines more for a large one |
+
+The leaves stay the truth, and that is what keeps the index small and simple. It has no versions: a bucket has the stamp of its last
+change, and an older frame goes to the leaves. The same stamp is its lock, since the writer raises it first, and lanes read only frames that
+are sealed. It has no overflow chains and never grows: a row that finds no room is left out, and a worn index is built anew. It is built
+only for tables in which rows are looked up more than they are changed, after the fill, so a new reader fills as fast as before.
+
+Each pair below ran in turn in one process, on a busy shared machine where a dependent miss took 400 ns. Rows are `StoreBenchmark`'s, with 3 million
+products and flat popularity.
+
+| Change | Commit | Before | After |
+|---|---|--:|--:|
+| The index: a row that was prefetched, and one that was not | e74478d9 | 312, 872 ns | 167, 454 |
+| Buckets read in place, and a cursor remembers its indexes | c5257a7e | 167 ns | 143 |
+| Scans straight from the leaf, with keys compared as words: 10 rows, prefetched | c5257a7e | 1,383 ns | 853 |
+| What the index adds to a changed row | c5257a7e | 987 ns | 1,183 |
+| A block's leaves loaded together: a changed row | f82d9d31 | 1,129 ns | 851 |
+| Narrow leaves: a row, by the branches | 061759eb | 361 ns | 332 |
+| Lost: also prefetching the next bucket of each that has spilled | | 134 ns | 166 |
+| Lost: loading the second bucket with the first, in tables that spill often | | 205 ns | 214 |
+| Lost: where heads tie, three steps of the search among fences loaded together: a scan of mail addresses | | 5,460 ns | 5,390 |
+| Lost: a scan loads ahead only the leaves that are not neighbours in memory | | No difference | |
+
+With 10 million products, `bench stages` side by side with and without indexes gave the store 32% and 51% of a page. Against the other
+stages that is 0.47 of the time. It is still about six times the limit. Of what is left, a quarter is waiting for lines that were sought together, a fifth
+is the search of a bucket (a jump that cannot be predicted, and the miss of a row that spilled or was not foreseen), and a fifth is scans. The
+rest is spread thin. The leaves take 2,978 MiB and the indexes 891, and building them takes about 150 ns a row.
+
+On separate machines, with lanes that sleep between pages and so have cold caches, the store was 23% of a lane's time at 400ea9a5, and applying
+blocks 3% of a reader's.
+
+A bulk load through the feed costs 6 to 17% more than it did, and packing the pieces of a fill the same.
+
+Other shapes, in ns against 0.2.0's store, with 2 million rows or 60,000 large ones:
+
+| | Found | Prefetched | Absent | Changed |
+|---|--:|--:|--:|--:|
+| Mail addresses, 100 bytes | 2,577 → 1,195 | 3,102 → 747 | 2,616 → 860 | 4,597 → 6,329 |
+| UUIDs as text, 8 bytes | 1,567 → 901 | 1,613 → 686 | 1,440 → 611 | 2,810 → 5,099 |
+| Values of 3,000 bytes | 1,770 → 959 | 1,981 → 905 | | 3,634 → 4,189 |
+
+A change costs more there because every pointer into its leaf moves. That is why changes count against lookups when tables are chosen. Scans of those
+tables took 0.7 to 1.2 of the time, which is within the noise for all but long ones over changed leaves (0.75).
 
 ## Wrong guesses
 
@@ -55,6 +105,8 @@ structure and a slower fill. That is the next thing to try if readers' CPU matte
   choice of lines inside, the processor saw a few rows ahead. The lines are now listed first, and loaded by a loop of their own.
 - **That wide branches were free.** Splitting one reads every leaf's fence. A fill did that about three times for each leaf, and
   the writer's time rose from 10 to 19 s. A table that grows at its end now starts a new branch.
+- **That an index could lie in scattered chunks.** The list of them is a few kilobytes, and stays in the cache of a benchmark. On real
+  readers, naming a row was a sixth of the store's time. An index now lies in one piece (be266db2).
 
 ## Reclaiming memory
 
@@ -92,3 +144,34 @@ On real processes at scale 1, with a store of 770 MiB, a page fetched 4.6 rows a
 soon after the first reads: a new reader knows nothing of them, takes the smallest tables, and then chooses again. Turns are possible
 all the same, since sizes are estimates. So the reader remembers when one was too small, and a held table has some slack and
 counts four times over.
+
+### Room counts for more than the choice of hot rows
+
+The rows of 300,000 real pages, at a fifth of the size and with the peak's drift, were replayed against other rules. The small tables are
+whole in each, and the figures are fetches a page and pages that wait. With no limit on hot rows they are 2.1 and 45%, all first reads.
+
+| Room for hot rows, of 154 MiB | At random, kept at the second fetch | CLOCK | Least recently used | Least often used |
+|--:|--:|--:|--:|--:|
+| 7 | 5.3, 79% | 5.1, 73% | 5.2, 69% | 5.3, 73% |
+| 25 | 4.2, 71% | 4.0, 67% | 4.1, 60% | 3.9, 64% |
+| 48 | 3.4, 65% | 3.3, 62% | 3.4, 56% | 3.0, 56% |
+
+Rules that a store could afford, which compare four rows, saved 7% of the fetches. They would cost every hit a cache miss for its count, and
+the last two columns also insert up to three times as many rows. So eviction stays blind, and the work went into room:
+
+- **A full store threw away nearly all of its hot rows at once.** It evicted until a slab was free, and hot rows lie all over the slabs. In the
+  replay they fell to 1 MiB again and again, in stalls of up to 126 ms. They now stop short of the slabs' limit and reuse one another's cells:
+  4.3 fetches became 3.9, and the longest stall 9 ms (400ea9a5).
+- **Narrow leaves** spend 2 bytes on a row, and not 5. The small tables shrank from 127 to 107 MiB (061759eb).
+- A table with fewer reads for each byte than one that has no room is no longer held whole, unless it is scanned.
+- Hash indexes keep 3% of a full store, which is what the tables that every page reads need. By the figures above that costs about 0.15 fetches a page, and saves
+  some 30 lookups half of their time. It was not timed by itself.
+
+On real processes at a twentieth of the size, a page fetched 5.0 rows, where 0.2.0 fetched 5.9. Half-empty slabs take more of so small a store.
+
+## Limits on writable memory
+
+The store was mapped writable at its full size, which `ulimit -d` counts, so a node with half of the machine's memory did not
+start. Sizing it from the limit would mean reading each kind of limit, and strict overcommit's is shared with other processes.
+It is now mapped read-only, and made writable 32 MiB at a time, only while the system would grant 128 MiB more. A refusal
+lowers its capacity. Read-only, and not inaccessible, because a reader may copy past the end of a cell that was freed.

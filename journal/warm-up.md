@@ -65,3 +65,37 @@ a group's cores, with the compiler's part in brackets.
 | Eight times the JDK's | 0.75 (0.05) | 0.59 (0.05) | 0.46 (0.02) |
 
 We had thought of compiling less. But the counting code that waits for the compiler costs more than the compiler does.
+
+## A quiet cluster's first minute
+
+The interpreter hands a method to the quick compiler after 200 calls, and looks only at every 128th. An update's path runs once for each update, so a cluster that is
+being tried out never leaves the interpreter. Two groups of 3 on four cores, one update every 60 ms:
+
+| Median ms of updates 1 to 50, 51 to 100, and 101 to 150 | First run | Second | A node's CPU until then |
+|---|---|---|--:|
+| The JDK's thresholds | 21, 17, 15 | 23, 19, 15 | 6.5 s |
+| An eighth of them (removed, see below) | 17, 10, 10 | 18, 11, 9, with `prepare` | 6.5 s |
+
+A new leader is colder still. Of its thread's time in a failover, 27% went to loading classes and 16% to linking lambdas. In that cluster the first update after
+a kill took 136 and 148 ms, and 96 ms with the caches of `stillframe prepare`.
+
+We suspected these thresholds of slowing a failover, since a new leader compiles more at once. In `drill kill-leader --rate 50 --groups 2`, run in turn
+on four cores of a busy machine, updates resumed after 459, 794, 512 and 570 ms with them, and after 346, 431, 546 and 1,026 ms with the JDK's.
+Any difference is lost in that spread.
+On eight cores, eight runs each gave 131 to 361 ms with them and 119 to 340 ms without. Five of 0.2.0 gave 179 to 300 ms.
+
+On four busy cores that drill also breaks P8, which we first took for a fault in the failover. But the record's clock starts before the deployment: the
+late calls were the load's first, sent to cold nodes over 3 s before the kill. Most were `replicated` reads, which pay a round of consensus for each call.
+Side by side on four cores each, 0.2.0 and 0.3.0 both failed three runs of three. On eight cores neither failed any, with two groups.
+
+With the drill's default of four groups, both fail on eight cores too, and there the thresholds do harm. Each of 24 separate machines ran
+`drill kill-leader` once:
+
+| Build | Calls that broke P8, in eight runs | Median |
+|---|--:|--:|
+| 0.2.0 | 15 to 443 | 197 |
+| 80882e44, with the thresholds of e337ac52 | 142 to 1,813 | 581 |
+| The same with the JDK's | 41 to 850 | 311 |
+
+Missed deadlines after a start cost more than a few ms of a lone update, so **the thresholds were removed**. The figures of 0.3.0 in the
+manual were taken with them. What is left of the gap to 0.2.0 is within the spread, and unexplained.

@@ -78,6 +78,9 @@ describe("the demo", () => {
     visit(`${shop}#/product/42`, async (page) => {
       await page.getByRole("link", { name: "Trace it in the console" }).click();
       await page.getByRole("button", { name: "Trace" }).click();
+      const adminKey = readFileSync(`${demo.printed(/STILLFRAME_CLUSTER=(\S+)/)}/admin.key`, "utf8");
+      await page.getByLabel("Admin key").fill(adminKey.trim());
+      await page.keyboard.press("Enter");
       await page.getByText("72 calls in").waitFor();
 
       assert.notEqual(new URL(page.url()).origin, new URL(shop).origin);

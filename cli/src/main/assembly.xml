@@ -15,6 +15,12 @@
       <outputDirectory/>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>../workloads/peak.toml</source>
+      <outputDirectory/>
+    </file>
+  </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>

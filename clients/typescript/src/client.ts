@@ -1,10 +1,12 @@
 import { randomInt, randomUUID } from "node:crypto";
 import { call, type Sender } from "./call.js";
 import { Discovery, nodeUrl } from "./discovery.js";
+import { Follower } from "./follower.js";
 import { stringify } from "./json.js";
+import { BulkLoad } from "./load.js";
 import { Nodes } from "./nodes.js";
 import { Pace } from "./pace.js";
-import { type Token, Transport } from "./transport.js";
+import { type Answered, type Token, Transport } from "./transport.js";
 
 const DEFAULT_DEADLINE_MS = 10_000;
 /** Half the time for which a cluster keeps idempotency keys by default. A later retry could run an update twice. */
@@ -82,27 +84,52 @@ export class StillframeClient {
       : new Discovery(this.#nodes, (url) => this.#transport.get(url, this.#authorization));
   }
 
-  read<R = unknown>(
+  async read<R = unknown>(
     service: string,
     method: string,
     argument?: unknown,
     options: ReadOptions = {},
   ): Promise<Answer<R>> {
-    return this.#call(["read", service, method], argument, options, {
+    return this.#call(["read", service, method], stringify(argument), options, {
       "Stillframe-Consistency": options.consistency,
       "Stillframe-Proof": options.proof ? "true" : undefined,
     });
   }
 
-  update<R = unknown>(
+  async update<R = unknown>(
     service: string,
     method: string,
     argument?: unknown,
     options: UpdateOptions = {},
   ): Promise<Answer<R>> {
-    return this.#call(["update", service, method], argument, options, {
+    return this.#call(["update", service, method], stringify(argument), options, {
       "Idempotency-Key": options.idempotencyKey ?? randomUUID(),
     });
+  }
+
+  /**
+   * Sends any number of rows to an update that takes a `List` of records with a shard key, each row to its own shard.
+   * It gives how many there were, once all are stored. If it rejects, some may be.
+   */
+  load(service: string, method: string, rows: Iterable<unknown> | AsyncIterable<unknown>): Promise<number> {
+    return new BulkLoad(service, (target, json) =>
+      this.#call(["update", target, method], json, {}, { "Idempotency-Key": randomUUID() }),
+    ).run(rows);
+  }
+
+  /**
+   * Follows a table, which needs a key that was made with `--tables`. Later calls see all that it has given.
+   *
+   * @param position that of the last batch that the copy has. With none, it begins with the rows
+   */
+  follow<K = unknown, V = unknown>(service: string, table: string, position?: string): Follower<K, V> {
+    const path = `/v1/tables/${encodeURIComponent(service)}/${encodeURIComponent(table)}/`;
+    // Pages take longer than reads, and must not teach those to wait.
+    const pace = new Pace();
+    return new Follower(
+      (rest) => this.#run(this.#sender(pace, path + rest, this.#authorization), undefined, DEFAULT_DEADLINE_MS),
+      position,
+    );
   }
 
   /** The newest token so far. */
@@ -132,7 +159,7 @@ export class StillframeClient {
 
   async #call<R>(
     segments: readonly string[],
-    argument: unknown,
+    text: string,
     options: CallOptions,
     own: Readonly<Record<string, string | undefined>>,
   ): Promise<Answer<R>> {
@@ -140,11 +167,7 @@ export class StillframeClient {
     if (!(deadlineMs > 0 && deadlineMs <= MAX_DEADLINE_MS)) {
       throw new RangeError(`a deadline is above zero and 5 minutes at most, not ${deadlineMs} ms`);
     }
-    if (this.#closed) {
-      throw new Error("the client is closed");
-    }
     const path = `/v1/${segments.map(encodeURIComponent).join("/")}`;
-    const text = stringify(argument);
     const headers = defined({
       ...own,
       "Idempotency-Key": own["Idempotency-Key"]?.replace(ALTERED_IN_A_HEADER, encodeURIComponent),
@@ -154,24 +177,35 @@ export class StillframeClient {
       "Stillframe-Trace": options.trace ? "true" : undefined,
       traceparent: options.traceparent,
     });
-    const sender: Sender = {
+    const sender = this.#sender(this.#pace, path, headers, text);
+    const { token, body, json } = await this.#run(sender, own["Idempotency-Key"], deadlineMs);
+    const { heights = {}, read_heights: readHeights = {}, trace } = body;
+    return { result: body.result as R, token, heights, readHeights, trace, json };
+  }
+
+  #sender(pace: Pace, path: string, headers: Record<string, string>, text?: string): Sender {
+    return {
       nodes: this.#nodes,
-      pace: this.#pace,
+      pace,
       send: (url, waitMs, abandon) => {
         // The node gets less than we wait, so that its own account of a delay can still reach us.
         const allowed = { "Stillframe-Deadline-Ms": `${waitMs - Math.floor(waitMs / 10)}` };
-        return this.#transport.post(url + path, { ...headers, ...allowed }, text, waitMs, abandon);
+        return this.#transport.attempt(url + path, { ...headers, ...allowed }, text, waitMs, abandon);
       },
       heard: (url, token) => {
         this.observe(token);
         this.#discovery?.reached(url);
       },
     };
+  }
+
+  async #run(sender: Sender, idempotencyKey: string | undefined, deadlineMs: number): Promise<Answered> {
+    if (this.#closed) {
+      throw new Error("the client is closed");
+    }
     this.#underWay++;
     try {
-      const { token, body, json } = await call(sender, own["Idempotency-Key"], deadlineMs);
-      const { heights = {}, read_heights: readHeights = {}, trace } = body;
-      return { result: body.result as R, token, heights, readHeights, trace, json };
+      return await call(sender, idempotencyKey, deadlineMs);
     } finally {
       this.#underWay--;
       if (this.#closed) {

@@ -21,6 +21,10 @@ export interface AnswerBody {
   heights?: Record<string, number>;
   read_heights?: Record<string, number>;
   trace?: unknown;
+  rows?: unknown[];
+  next?: string | null;
+  changes?: unknown[];
+  more?: boolean;
 }
 
 export interface Answered {
@@ -63,15 +67,16 @@ export class Transport {
     });
   }
 
-  post(
+  /** With no body it is a GET. */
+  attempt(
     url: string,
     headers: Record<string, string>,
-    body: string,
+    body: string | undefined,
     waitMs: number,
     abandon: AbortSignal,
   ): Promise<Attempt> {
     const secure = url.startsWith("https:");
-    const request = this.#request(url, { method: "POST", headers });
+    const request = this.#request(url, { method: body === undefined ? "GET" : "POST", headers });
     return new Promise((resolve) => {
       let sent = false;
       const timer = setTimeout(() => lose("deadline", `no answer in ${waitMs} ms`), waitMs);
@@ -129,7 +134,8 @@ function interpret({ statusCode, headers }: http.IncomingMessage, json: string):
     typeof body.token === "string" && /^-?\d+$/.test(`${body.frame}`)
       ? { frame: `${body.frame}`, text: body.token }
       : undefined;
-  if (statusCode === 200 && body.result !== undefined && token) {
+  const answers = body.result !== undefined || Array.isArray(body.rows ?? body.changes);
+  if (statusCode === 200 && answers && token) {
     return { kind: "answered", token, body: body as AnswerBody, json };
   }
   if (VERDICT in headers && typeof body.error?.code === "string") {

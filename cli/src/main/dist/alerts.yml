@@ -26,6 +26,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has a warning, such as a limit that is near. Read `stillframe status`."
+      - alert: StillframeTimeIsWrong
+        expr: abs(stillframe_time_ms / 1000 - timestamp(stillframe_time_ms)) > 15
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The services in the group of {{ $labels.instance }} see a wrong time. Set its hosts' clocks."
       - alert: StillframeReadsAreSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(stillframe_read_seconds_bucket[5m]))) > 0.3
         for: 5m

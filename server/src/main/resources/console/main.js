@@ -1,13 +1,12 @@
-import { Refusal, survey, useKey } from "./api.js";
+import { Refusal, survey } from "./api.js";
 import { byId, el, show } from "./dom.js";
 import { showGroups } from "./groups.js";
 import { showOverview } from "./overview.js";
+import { askForKey, isAsking } from "./signin.js";
 import { loadReads } from "./tracer.js";
 
 const PAUSE_MS = 800;
 const page = byId("console", HTMLElement);
-const signIn = byId("sign-in", HTMLFormElement);
-const key = byId("key", HTMLInputElement);
 
 /** The applications' versions when their reads were last listed. */
 let listed = "";
@@ -19,29 +18,12 @@ async function refresh() {
   show("connection", el("span", "dot good", `Live, from ${cluster.node}`));
   showOverview(cluster);
   showGroups(cluster);
-  page.hidden = false;
+  page.hidden = isAsking();
   page.classList.remove("stale");
   if (listed !== applications.join()) {
     await loadReads();
     listed = applications.join();
   }
-}
-
-/** Resolves once the user has given a key. */
-function askForKey() {
-  page.hidden = true;
-  signIn.hidden = false;
-  show("connection");
-  key.focus();
-  return new Promise((resolve) => {
-    signIn.onsubmit = (event) => {
-      event.preventDefault();
-      useKey(key.value.trim());
-      signIn.reset();
-      signIn.hidden = true;
-      resolve(undefined);
-    };
-  });
 }
 
 for (let asked = false; ; ) {

@@ -2,6 +2,7 @@
 import { openApi, Refusal, trace } from "./api.js";
 import { byId, el, show } from "./dom.js";
 import { readsOf } from "./reads.js";
+import { askForKey } from "./signin.js";
 import { waterfall } from "./waterfall.js";
 
 const SHARD = "{shard}";
@@ -35,6 +36,11 @@ async function run() {
   try {
     show("trace", ...waterfall(await trace(read.path.replace(SHARD, shard.value), argument.value)));
   } catch (error) {
+    if (error instanceof Refusal && error.code === "unauthorized") {
+      show("key-problem", error.message);
+      await askForKey();
+      return run();
+    }
     show("trace", el("pre", "bad", error instanceof Refusal ? `${error.code}: ${error.message}` : String(error)));
   }
 }

@@ -1,20 +1,71 @@
 package dev.stillframe.api;
 
-/** An ordered map in a service's state. Declare it in a {@code static final} field of the service. */
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered map in a service's state. Declare it in a {@code static final} field of the service. In a sharded service,
+ * say whose its rows are with {@link #shardedByKey}, {@link #shardedBy} or {@link #perShard}. Otherwise nothing checks
+ * where they are put, and the service cannot be resharded.
+ */
 public final class Table<K, V> {
     private final String name;
     private final Class<K> keyType;
     private final Class<V> valueType;
+    private final @Nullable String shardKey;
+    private final boolean perShard;
 
-    private Table(String name, Class<K> keyType, Class<V> valueType) {
+    private Table(String name, Class<K> keyType, Class<V> valueType, @Nullable String shardKey, boolean perShard) {
         this.name = name;
         this.keyType = keyType;
         this.valueType = valueType;
+        this.shardKey = shardKey;
+        this.perShard = perShard;
     }
 
     /** Keys are ordered naturally, and a record's component by component. */
     public static <K, V> Table<K, V> of(String name, Class<K> keyType, Class<V> valueType) {
-        return new Table<>(name, keyType, valueType);
+        return new Table<>(name, keyType, valueType, null, false);
+    }
+
+    /**
+     * The table, with each row's key as its {@link ShardKey}. An update with a shard key may then put only that key's row,
+     * and one with none only the rows of its shard.
+     */
+    public Table<K, V> shardedByKey() {
+        return declaring("", false);
+    }
+
+    /** Like {@link #shardedByKey}, where the shard key is one field of a key that is a record. */
+    public Table<K, V> shardedBy(String keyField) {
+        if (keyField.isEmpty()) {
+            throw new IllegalArgumentException("table " + name + ": shardedBy needs the name of a field of its key");
+        }
+        return declaring(keyField, false);
+    }
+
+    /**
+     * The table, as one that each shard keeps for itself, such as a counter or an index of its other rows. Any update may
+     * write it, and the service cannot be resharded while it has rows.
+     */
+    public Table<K, V> perShard() {
+        return declaring(null, true);
+    }
+
+    private Table<K, V> declaring(@Nullable String newShardKey, boolean newPerShard) {
+        if (shardKey != null || perShard) {
+            throw new IllegalArgumentException("table " + name + " says twice whose its rows are");
+        }
+        return new Table<>(name, keyType, valueType, newShardKey, newPerShard);
+    }
+
+    /** The field of the key that it is sharded by, which is an empty string for the whole key. */
+    public Optional<String> shardKey() {
+        return Optional.ofNullable(shardKey);
+    }
+
+    public boolean isPerShard() {
+        return perShard;
     }
 
     public String name() {

@@ -26,6 +26,6 @@ final class BackupCommand implements Runnable {
         long inFlight = Progress.during("checking the copy", backup::check);
         System.out.printf(
                 "Saved %d groups at frame %d in %s, with %d messages in flight.%n",
-                backup.topology().groups(), backup.frame(), path, inFlight);
+                backup.topology().groupCount(), backup.frame(), path, inFlight);
     }
 }

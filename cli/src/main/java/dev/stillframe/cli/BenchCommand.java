@@ -35,7 +35,12 @@ import picocli.CommandLine.Option;
 @Command(
         name = "bench",
         description = "Plays a workload against Quillmarket, and checks every page. Exits 0 only if every rule held.",
-        subcommands = {BenchCallsCommand.class, BenchMergeCommand.class, BenchHostCommand.class})
+        subcommands = {
+            BenchCallsCommand.class,
+            BenchStagesCommand.class,
+            BenchMergeCommand.class,
+            BenchHostCommand.class
+        })
 final class BenchCommand implements Callable<Integer> {
     static final int MAX_SPREAD = 100;
 

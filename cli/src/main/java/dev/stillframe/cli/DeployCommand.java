@@ -2,6 +2,7 @@ package dev.stillframe.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.cluster.AdminClient;
+import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.Installation;
 import dev.stillframe.core.group.catalog.Release;
 import java.nio.file.Path;
@@ -27,10 +28,12 @@ final class DeployCommand implements Runnable {
     @Override
     public void run() {
         Path jar = Installation.current().application(application);
-        try (var admin = new AdminClient(cluster.open())) {
+        ClusterFolder folder = cluster.open();
+        try (var admin = new AdminClient(folder)) {
             JsonNode answer = Progress.during("deploying " + jar.getFileName(), () -> admin.deploy(jar, spread));
             System.out.println(
                     "deployed " + application + ": " + (answer.has("result") ? answer.get("result") : answer));
+            folder.noteBegun();
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.stillframe.cli;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClientKeys;
 import dev.stillframe.cluster.ClusterException;
+import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -15,8 +16,7 @@ import picocli.CommandLine.Parameters;
         description = "Makes, lists and revokes client keys.",
         subcommands = {KeyCommand.Add.class, KeyCommand.Show.class, KeyCommand.Revoke.class})
 final class KeyCommand {
-    private static final String NEXT_STEP =
-            "Changed cluster.toml. Copy it to every host; running nodes notice within 2 s.";
+    static final String NEXT_STEP = "Changed cluster.toml. Copy it to every host; running nodes notice within 2 s.";
 
     @Command(name = "add", description = "Makes a key and prints it. It cannot be shown again.")
     static final class Add implements Runnable {
@@ -62,7 +62,10 @@ final class KeyCommand {
 
         @Override
         public void run() {
-            cluster.open().config().clientKeys().forEach(key -> System.out.println(key.name() + ": " + rights(key)));
+            var seen = new HashSet<String>();
+            for (ClientKey key : cluster.open().config().clientKeys()) {
+                System.out.println(key.name() + (seen.add(key.name()) ? ": " : " (its old key): ") + rights(key));
+            }
         }
 
         private static String rights(ClientKey key) {

@@ -31,6 +31,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DeployCommand.class,
             DropCommand.class,
             MessagesCommand.class,
+            TimersCommand.class,
             MoveCommand.class,
             ReshardCommand.class,
             BalanceCommand.class,
@@ -42,6 +43,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DrillCommand.class,
             VerifyCommand.class,
             KeyCommand.class,
+            RotateCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             ReaderCommand.class,
@@ -70,7 +72,12 @@ public final class Main {
             var node = new CommandLine(new NodeCommand()).setCommandName("stillframe node");
             System.exit(execute(node, Arrays.copyOfRange(arguments, 1, arguments.length)));
         }
-        System.exit(execute(new CommandLine(new Main()), arguments));
+        var command = new CommandLine(new Main());
+        // Help keeps its colours, since it holds nobody else's text.
+        command.setOut(command.getOut()).setErr(command.getErr());
+        System.setOut(PlainText.around(System.out));
+        System.setErr(PlainText.around(System.err));
+        System.exit(execute(command, arguments));
     }
 
     private static int execute(CommandLine command, String[] arguments) {

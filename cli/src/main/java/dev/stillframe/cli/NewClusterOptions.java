@@ -53,7 +53,7 @@ final class NewClusterOptions {
                 plan.topology().replicas(),
                 folder.path(),
                 plan.firstPort(),
-                plan.firstPort() + plan.ports() - 1,
+                plan.firstPort() + 2 * folder.config().everyMember().size() - 1,
                 plan.tls() ? "with TLS and keys" : "on loopback without TLS");
         if (!folder.config().readers().isEmpty()) {
             System.out.println(folder.config().readers().stream()

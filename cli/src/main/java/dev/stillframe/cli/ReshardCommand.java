@@ -3,11 +3,8 @@ package dev.stillframe.cli;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.ServiceResharder;
-import java.util.Map;
-import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -22,13 +19,6 @@ final class ReshardCommand implements Runnable {
     @Parameters(index = "1", paramLabel = "N", description = "How many shards it is to have.")
     int shards;
 
-    @Option(
-            names = "--key",
-            paramLabel = "TABLE=PART",
-            description =
-                    "Where a table's rows hold their shard key, such as key or value.user, if they are too few to show it.")
-    Map<String, String> keys = new TreeMap<>();
-
     @Mixin
     ClusterOption cluster = new ClusterOption();
 
@@ -36,7 +26,7 @@ final class ReshardCommand implements Runnable {
     public void run() {
         ClusterFolder folder = cluster.open();
         try (var admin = new AdminClient(folder)) {
-            new ServiceResharder(folder.config(), admin, System.err::println).reshard(service, shards, keys);
+            new ServiceResharder(folder.config(), admin, System.err::println).reshard(service, shards);
         }
         System.out.println(service + " has " + shards + (shards == 1 ? " shard" : " shards"));
     }

@@ -47,7 +47,7 @@ final class ShapeOptions {
 
     ClusterPlan plan(List<String> hosts, List<String> readerHosts, List<String> names, Topology unlessGiven) {
         Topology topology = ClusterPlan.shape(
-                Objects.requireNonNullElse(groups, unlessGiven.groups()),
+                Objects.requireNonNullElse(groups, unlessGiven.groupCount()),
                 Objects.requireNonNullElse(replicas, unlessGiven.voting()));
         return new ClusterPlan(
                 topology,

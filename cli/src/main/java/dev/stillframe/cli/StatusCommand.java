@@ -1,6 +1,7 @@
 package dev.stillframe.cli;
 
 import dev.stillframe.cluster.AdminClient;
+import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.cluster.ShardLoad;
@@ -25,10 +26,17 @@ final class StatusCommand implements Runnable {
     public void run() {
         ClusterFolder folder = cluster.open();
         try (var admin = new AdminClient(folder)) {
-            List<NodeStatus> nodes = admin.status();
+            List<NodeStatus> nodes = admin.survey(folder.config().members());
+            if (nodes.stream().allMatch(node -> node.isDown() || node.isUnknown())) {
+                nodes.forEach(NodeStatus::requireKnown);
+                if (nodes.stream().anyMatch(NodeStatus::isUntrusted)) {
+                    throw new ClusterException("nodes answer, but this folder's ca.pem vouches for none of them."
+                            + " Check that it is this cluster's");
+                }
+            }
             var report = new StatusReport(folder.config(), nodes);
             System.out.println(json ? report.json().toPrettyString() : report.text());
-            if (!json) {
+            if (!json && nodes.stream().noneMatch(NodeStatus::isUnknown)) {
                 showShards(folder.config().topology(), ShardLoad.measure(folder.config(), admin, nodes, SAMPLE));
             }
         }

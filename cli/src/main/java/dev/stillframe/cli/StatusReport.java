@@ -66,7 +66,9 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
         if (!readers.isEmpty()) {
             long ready = readers.stream().filter(NodeStatus::isReady).count();
             lines.add("readers: " + ready + " of " + readers.size() + " ready"
-                    + (ready == 0 ? ", so the other nodes serve reads themselves" : ""));
+                    + (ready == 0 && readers.stream().noneMatch(NodeStatus::isUnknown)
+                            ? ", so the other nodes serve reads themselves"
+                            : ""));
             lines.addAll(remarksOn(nodesOf(Topology.NO_GROUP)));
         }
         lines.addAll(advice());
@@ -115,7 +117,7 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
     }
 
     private String row(NodeStatus node) {
-        boolean up = !node.isDown();
+        boolean up = !node.isDown() && !node.isUnknown();
         boolean votes = up && groupOf(node) != Topology.NO_GROUP;
         return ROW.formatted(
                 node.member().id(),
@@ -134,6 +136,10 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
         String counts = up + " of " + replicas.size() + " replicas answer, " + ready + " ready";
         if (up < config.topology().majority()) {
             return "STUCK: " + counts + ", and it needs " + config.topology().majority() + ". Start the others";
+        }
+        long unknown = replicas.stream().filter(NodeStatus::isUnknown).count();
+        if (unknown > 0) {
+            return "unknown: " + counts + ", and " + unknown + " will not tell this folder's key";
         }
         if (replicas.stream().allMatch(NodeStatus::isEmpty)) {
             return "STUCK: every replica's disk is empty. If this is the group's first start, run `stillframe bootstrap`. If not, mount its disks, or `stillframe restore`";

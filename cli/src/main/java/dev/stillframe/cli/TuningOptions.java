@@ -16,12 +16,20 @@ final class TuningOptions {
     @Nullable
     Integer storeMegabytes;
 
+    /**
+     * Lets one machine show what round trips cost. It is off because it only adds delay. Use it to judge a change to fetches or
+     * commits on loopback. See journal/fault-checks.md.
+     */
     @Option(
             names = "--link-delay-ms",
             paramLabel = "MS",
             description = "Hold back what one node sends another, as a network would. For trials.")
     double linkDelayMs;
 
+    /**
+     * Lets the drill and the benchmark cut links, fail disks and move clocks. It is off because the admin key could then stop a
+     * node. Turn it on only in a cluster under test. See journal/fault-checks.md.
+     */
     @Option(names = "--allow-faults", description = "Let the admin inject network and disk faults. For tests.")
     boolean allowFaults;
 

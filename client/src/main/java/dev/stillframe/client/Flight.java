@@ -73,7 +73,8 @@ final class Flight {
             JsonNode tree = Json.MAPPER.readTree(response.body());
             JsonNode error = tree.path("error");
             Token token = tokenOf(tree);
-            if (response.statusCode() == 200 && tree.has("result") && token != null) {
+            boolean answers = tree.has("result") || tree.has("rows") || tree.has("changes");
+            if (response.statusCode() == 200 && answers && token != null) {
                 return new Attempt.Answered(token, tree, response.body());
             }
             if (response.headers().firstValue(VERDICT).isPresent()

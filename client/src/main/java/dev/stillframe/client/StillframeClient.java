@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +84,37 @@ public final class StillframeClient implements AutoCloseable {
         return Json.read(call(true, service, method, argument, options), Json.MAPPER.constructType(result));
     }
 
+    /**
+     * Sends any number of rows to an update that takes a {@code List} of records with a shard key, each row to its own
+     * shard. It returns how many there were, once all are stored. If it throws, some may be.
+     */
+    public long load(String service, String method, Iterable<?> rows) {
+        return load(service, method, StreamSupport.stream(rows.spliterator(), false));
+    }
+
+    public long load(String service, String method, Stream<?> rows) {
+        return new BulkLoad(service, (target, batch) -> call(true, target, method, batch, Options.DEFAULT))
+                .run(rows.iterator());
+    }
+
+    /**
+     * Follows a table, which needs a key that was made with {@code --tables}. Later calls see all that it has given.
+     *
+     * @param position that of the last {@link Batch} that the copy has, or null to begin with the rows
+     */
+    public <K, V> Follower<K, V> follow(
+            String service, String table, Class<K> key, Class<V> value, @Nullable String position) {
+        String path = "/v1/tables/" + escape(service) + "/" + escape(table) + "/";
+        // Pages take longer than reads, and must not teach those to wait.
+        Pace own = new Pace(System::nanoTime);
+        return new Follower<>(
+                rest -> new Call(nodes, own, sender(authorized(), path + rest, null), null, Options.DEFAULT.deadline())
+                        .run(),
+                key,
+                value,
+                position);
+    }
+
     /** The newest token so far. */
     public synchronized Optional<Token> token() {
         return Optional.ofNullable(token);
@@ -112,14 +145,17 @@ public final class StillframeClient implements AutoCloseable {
                 ? Objects.requireNonNullElseGet(
                         options.idempotencyKey(), () -> UUID.randomUUID().toString())
                 : null;
-        HttpRequest.Builder head = head(options, idempotencyKey);
-        byte[] body = Json.write(argument);
-        Call.Sender sender = new Call.Sender() {
+        Call.Sender sender = sender(head(options, idempotencyKey), path, Json.write(argument));
+        return new Call(nodes, pace, sender, idempotencyKey, options.deadline()).run();
+    }
+
+    private Call.Sender sender(HttpRequest.Builder head, String path, byte @Nullable [] body) {
+        return new Call.Sender() {
             @Override
             public Flight send(Address node, long waitMs) {
                 // The node gets less than we wait, so that its own account of a delay can still reach us.
                 String allowedMs = Long.toString(Math.max(1, waitMs - waitMs / 10));
-                return transport.post(
+                return transport.begin(
                         head.copy().uri(node.resolve(path)).header("Stillframe-Deadline-Ms", allowedMs), body, waitMs);
             }
 
@@ -131,7 +167,6 @@ public final class StillframeClient implements AutoCloseable {
                 }
             }
         };
-        return new Call(nodes, pace, sender, idempotencyKey, options.deadline()).run();
     }
 
     /** Whether a key may be sent there. */

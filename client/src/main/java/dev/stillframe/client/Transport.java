@@ -53,13 +53,14 @@ final class Transport implements AutoCloseable {
         }
     }
 
-    Flight post(HttpRequest.Builder request, byte[] argument, long waitMs) {
+    /** With no argument it is a GET. */
+    Flight begin(HttpRequest.Builder request, byte @Nullable [] argument, long waitMs) {
         if (http.isTerminated()) {
             throw new IllegalStateException("the client is closed");
         }
-        GatedBody body = new GatedBody(argument);
+        GatedBody body = new GatedBody(argument == null ? new byte[0] : argument);
         // A request's own timeout would stop counting once the answer's head has arrived.
-        return new Flight(send(request.POST(body)), body, waitMs);
+        return new Flight(send(argument == null ? request.GET() : request.POST(body)), body, waitMs);
     }
 
     /** Gives up soon, since closing the client waits for it. */

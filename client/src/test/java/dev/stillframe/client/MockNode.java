@@ -56,7 +56,7 @@ final class MockNode implements AutoCloseable {
                     reply(200, "{\"nodes\":" + nodes + "}").run(exchange);
                     return;
                 }
-                seen.add(new Seen(exchange.getRequestURI().getRawPath(), exchange.getRequestHeaders(), body));
+                seen.add(new Seen(exchange.getRequestURI().toString(), exchange.getRequestHeaders(), body));
                 script[Math.min(seen.size(), script.length) - 1].run(exchange);
             } catch (InterruptedException closing) {
                 exchange.close();

@@ -15,10 +15,12 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
@@ -74,17 +76,34 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public List<NodeStatus> status(List<Member> members) {
+        return survey(members).stream().map(NodeStatus::requireKnown).toList();
+    }
+
+    /** The same, but a node that turns this client away is {@link NodeStatus#isUnknown}, where the others throw. */
+    public List<NodeStatus> survey(List<Member> members) {
         return members.stream()
-                .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Member member) -> status(member.node())))
+                .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Member member) -> survey(member.node())))
                 .toList();
     }
 
     public NodeStatus status(int node) {
+        return survey(node).requireKnown();
+    }
+
+    private NodeStatus survey(int node) {
         try {
             byte[] body = succeed(node, request(node, "/v1/admin/status"), STATUS_TIMEOUT);
             return new NodeStatus(config.member(node), JSON.readTree(body));
         } catch (ClusterException | IOException e) {
-            return NodeStatus.down(config.member(node), ClusterException.reason(e));
+            String reason = ClusterException.reason(e);
+            boolean untrusted = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                    .anyMatch(CertificateException.class::isInstance);
+            if (untrusted) {
+                return NodeStatus.untrusted(config.member(node), reason);
+            }
+            return reason.startsWith("unauthorized")
+                    ? NodeStatus.unknown(config.member(node), reason)
+                    : NodeStatus.down(config.member(node), reason);
         }
     }
 
@@ -134,11 +153,24 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public JsonNode deploy(byte[] jar, int spread) throws IOException {
-        int node = anyReady(config.members()).node();
+        int node = deployer().node();
         HttpRequest.Builder request = request(
                         node, "/v1/admin/deploy" + (spread == Release.SAME_SPREAD ? "" : "?spread=" + spread))
                 .POST(BodyPublishers.ofByteArray(jar));
         return JSON.readTree(succeed(node, request, DEPLOY_TIMEOUT));
+    }
+
+    /** A node that cannot load an application is not ready, but takes its fix. */
+    private Member deployer() {
+        try {
+            return anyReady(config.members());
+        } catch (ClusterException none) {
+            return status().stream()
+                    .filter(NodeStatus::cannotLoadAnApplication)
+                    .findFirst()
+                    .orElseThrow(() -> none)
+                    .member();
+        }
     }
 
     /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */
@@ -150,6 +182,19 @@ public final class AdminClient implements AutoCloseable {
     /** Whether a node refused in a way that trying again will not change. */
     static boolean isLasting(ClusterException e) {
         return Stream.of("bad_request", "not_found", "unauthorized").anyMatch(ClusterException.reason(e)::startsWith);
+    }
+
+    /** False if it is worth another try. */
+    static boolean succeeds(Runnable call) {
+        try {
+            call.run();
+            return true;
+        } catch (ClusterException e) {
+            if (isLasting(e)) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     /** Has a node pass a command to a group's leader, and returns the reply. */

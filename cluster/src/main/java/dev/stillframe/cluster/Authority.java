@@ -1,7 +1,6 @@
 package dev.stillframe.cluster;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -13,7 +12,6 @@ import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Date;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -44,18 +42,35 @@ final class Authority {
     Authority() throws IOException, GeneralSecurityException {
         name = new X500Name("CN=Stillframe cluster " + Long.toHexString(random.nextLong()));
         keys = newKeys();
-        certificate = sign(draft(name, keys.getPublic())
+        certificate = sign(draft(name, keys.getPublic(), 0)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
     }
 
-    /** The one that {@link #save} wrote. */
-    Authority(Path clusterFolder) throws IOException, GeneralSecurityException {
-        Path certificateFile = clusterFolder.resolve(ClusterFolder.AUTHORITY_CERTIFICATE);
+    /** The one that signs for a cluster. */
+    static Authority of(Path clusterFolder) throws GeneralSecurityException {
+        Path key = clusterFolder.resolve(ClusterFolder.AUTHORITY_KEY);
+        return new Authority(
+                key,
+                PemFile.holds(key, PemFile.CERTIFICATE)
+                        ? key
+                        : clusterFolder.resolve(ClusterFolder.AUTHORITY_CERTIFICATE));
+    }
+
+    Authority(Path keyFile, Path certificateFile) throws GeneralSecurityException {
         X509Certificate own = PemFile.certificate(certificateFile);
         name = X500Name.getInstance(own.getSubjectX500Principal().getEncoded());
-        keys = new KeyPair(own.getPublicKey(), PemFile.privateKey(clusterFolder.resolve(ClusterFolder.AUTHORITY_KEY)));
-        certificate = PrivateFile.read(certificateFile);
+        keys = new KeyPair(own.getPublicKey(), PemFile.privateKey(keyFile));
+        certificate = PemFile.text(own);
+    }
+
+    String certificate() {
+        return certificate;
+    }
+
+    /** Its key and its certificate, in one file so that they change together. */
+    void saveWhole(Path file) {
+        PrivateFile.write(file, privatePem(keys) + "\n" + certificate);
     }
 
     void save(Path clusterFolder) throws IOException {
@@ -75,7 +90,7 @@ final class Authority {
     }
 
     /** Gives a node a key, and a certificate for its host that serves for HTTP and for both ends of a link. */
-    void issue(NodeFolder folder) throws IOException, GeneralSecurityException {
+    void issue(NodeFolder folder, int edition) throws IOException, GeneralSecurityException {
         KeyPair nodeKeys = newKeys();
         GeneralName[] names = Stream.concat(Stream.of(folder.member().host()), folder.config().names().stream())
                 .distinct()
@@ -83,21 +98,31 @@ final class Authority {
                         Member.literal(host) == null ? GeneralName.dNSName : GeneralName.iPAddress, host))
                 .toArray(GeneralName[]::new);
         var purposes = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-        String issued = sign(draft(new X500Name("CN=" + folder.member().id()), nodeKeys.getPublic())
+        String issued = sign(draft(new X500Name("CN=" + folder.member().id()), nodeKeys.getPublic(), edition)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                 .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)));
-        PrivateFile.write(folder.tlsKey(), privatePem(nodeKeys));
-        PrivateFile.write(folder.tlsCertificate(), issued);
-        PrivateFile.write(folder.authorityCertificate(), certificate);
+        if (edition == 0) {
+            PrivateFile.write(folder.tlsKey(), privatePem(nodeKeys));
+            PrivateFile.write(folder.tlsCertificate(), issued);
+        } else {
+            // In one file, so that neither a crash nor half a copy leaves a key with another's certificate.
+            PrivateFile.write(folder.tlsCertificate(), privatePem(nodeKeys) + "\n" + issued);
+            Files.deleteIfExists(folder.path().resolve(NodeFolder.TLS_KEY));
+        }
     }
 
-    private X509v3CertificateBuilder draft(X500Name subject, PublicKey key)
+    private X509v3CertificateBuilder draft(X500Name subject, PublicKey key, int edition)
             throws IOException, GeneralSecurityException {
         var ids = new JcaX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
-                        name, new BigInteger(127, random), Date.from(NOT_BEFORE), Date.from(NOT_AFTER), subject, key)
+                        name,
+                        Edition.serial(edition, random),
+                        Date.from(NOT_BEFORE),
+                        Date.from(NOT_AFTER),
+                        subject,
+                        key)
                 .addExtension(Extension.subjectKeyIdentifier, false, ids.createSubjectKeyIdentifier(key))
                 .addExtension(
                         Extension.authorityKeyIdentifier, false, ids.createAuthorityKeyIdentifier(keys.getPublic()));
@@ -106,7 +131,7 @@ final class Authority {
     private String sign(X509v3CertificateBuilder draft) throws IOException, GeneralSecurityException {
         try {
             var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate());
-            return pem("CERTIFICATE", draft.build(signer).getEncoded());
+            return PemFile.text(PemFile.CERTIFICATE, draft.build(signer).getEncoded());
         } catch (OperatorCreationException e) {
             throw new GeneralSecurityException(e);
         }
@@ -119,11 +144,6 @@ final class Authority {
     }
 
     private static String privatePem(KeyPair keys) {
-        return pem("PRIVATE KEY", keys.getPrivate().getEncoded());
-    }
-
-    private static String pem(String label, byte[] der) {
-        String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
-        return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----";
+        return PemFile.text(keys.getPrivate());
     }
 }

@@ -3,7 +3,6 @@ package dev.stillframe.cluster;
 import dev.stillframe.core.across.backup.ChannelAudit;
 import dev.stillframe.core.across.backup.Restoration;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
@@ -11,14 +10,17 @@ import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.CheckpointFile;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Header;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.Consumer;
 
 /**
  * A folder with every group's state at one frame. Its manifest is written last, so half a backup is none.
@@ -59,21 +61,17 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         }
     }
 
-    /** A group that has no digest was removed. Its number stays taken, since stored rows may name it. */
+    /** A group that has no digest was removed. */
     private static Topology topology(Fields fields, Fields digests) {
         Topology shape = ClusterFile.shape(fields);
-        int founding = (int) fields.number("founding_groups", 1, shape.groups());
+        int founding = (int) fields.number("founding_groups", 1, shape.groupBound());
         int version = (int) fields.number("version", Version.oldest(), Version.newest());
-        return sized(
-                shape.groups(), shape.replicas(), version, founding, group -> digests.has(Topology.groupName(group)));
-    }
-
-    private static Topology sized(int groups, int replicas, int version, int foundingGroups, IntPredicate kept) {
-        List<Seat> seats = new Topology(groups, replicas)
-                .seats().stream()
-                        .map(seat -> kept.test(seat.group()) ? seat : seat.as(Seat.Kind.GONE))
-                        .toList();
-        return new Topology(0, version, foundingGroups, replicas, replicas, seats);
+        return Restoration.topologyOf(
+                shape.groupBound(),
+                shape.replicas(),
+                version,
+                founding,
+                group -> digests.has(Topology.groupName(group)));
     }
 
     static Path fileOf(Path folder, int group) {
@@ -82,8 +80,16 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
 
     /** Reads and checks every group's state, one at a time, and returns how many messages were in flight. */
     public long check() {
+        return check(_ -> {});
+    }
+
+    private long check(Consumer<Header> headers) {
         var audit = new ChannelAudit();
-        topology.groupNumbers().forEach(group -> audit.add(read(group).state()));
+        for (int group : topology.groupNumbers()) {
+            AppliedBlock block = read(group);
+            audit.add(block.state());
+            headers.accept(block.header());
+        }
         try {
             return audit.messagesInFlight();
         } catch (MalformedException e) {
@@ -93,22 +99,20 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
 
     /** Makes a cluster that goes on from this backup. It has a new secret, so it takes none of the old one's tokens. */
     public ClusterFolder restore(ClusterPlan plan, Path folder) {
-        if (plan.topology().groups() != topology.groups()) {
-            throw new ClusterException("the backup has " + topology.groups() + " groups, and so must its cluster");
+        if (plan.topology().groupCount() != topology.groupCount()) {
+            throw new ClusterException("the backup has " + topology.groupCount() + " groups, and so must its cluster");
         }
-        check();
-        Topology restored = sized(
-                topology.groups(),
-                plan.topology().replicas(),
-                topology.version(),
-                topology.foundingGroups(),
-                topology::hasGroup);
-        return NewCluster.write(plan.withLimits(limits).withTopology(restored), folder, this::seed);
+        List<Header> headers = new ArrayList<>();
+        check(headers::add);
+        var restoration = new Restoration(frame, headers, new SecureRandom());
+        Topology restored = Restoration.topologyOf(topology, plan.topology().replicas());
+        return NewCluster.write(
+                plan.withLimits(limits).withTopology(restored), folder, cluster -> seed(cluster, restoration));
     }
 
-    private void seed(ClusterFolder cluster) {
+    private void seed(ClusterFolder cluster, Restoration restoration) {
         for (int group : topology.groupNumbers()) {
-            Checkpoint first = Restoration.firstCheckpoint(read(group), frame);
+            Checkpoint first = restoration.firstCheckpoint(read(group));
             cluster.config().membersOf(group).parallelStream()
                     .forEach(member -> cluster.node(member.node()).seed(first));
         }
@@ -135,7 +139,7 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         var text = new StringBuilder(
                 "# A backup of a Stillframe cluster. `stillframe restore` makes a new one from it.\n");
         text.append("format = " + FORMAT + "\nframe = " + frame + "\n");
-        text.append("groups = " + topology.groups() + "\nreplicas = " + topology.voting() + "\n");
+        text.append("groups = " + topology.groupBound() + "\nreplicas = " + topology.voting() + "\n");
         text.append("founding_groups = " + topology.foundingGroups() + "\nversion = " + topology.version() + "\n");
         text.append("\n[digests]\n");
         for (int group : topology.groupNumbers()) {

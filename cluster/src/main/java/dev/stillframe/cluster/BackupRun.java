@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Takes a {@link Backup} of a running cluster, from one replica of each group, side by side. */
@@ -39,6 +40,7 @@ public final class BackupRun {
 
     private Backup take() throws IOException {
         List<NodeStatus> nodes = admin.status();
+        nodes.forEach(this::requireNoUnknownGroup);
         List<Member> sources = config.topology().groupNumbers().stream()
                 .map(group -> source(group, nodes))
                 .toList();
@@ -55,6 +57,16 @@ public final class BackupRun {
         var backup = new Backup(path, frame, config.topology(), config.limits(), digests);
         backup.writeManifest();
         return backup;
+    }
+
+    /** A copy of the cluster file from before a group was added would leave that group's shards out. */
+    private void requireNoUnknownGroup(NodeStatus node) {
+        if (node.epoch() > config.topology().epoch()
+                && IntStream.range(config.topology().groupBound(), Topology.MOST_GROUPS)
+                        .anyMatch(group -> !node.shardsOf(group).isEmpty())) {
+            throw new ClusterException(
+                    "this copy of cluster.toml lacks a group that holds data. Use the one that was last changed");
+        }
     }
 
     /** A follower if there is one, to spare the leader. */
@@ -78,6 +90,11 @@ public final class BackupRun {
                 out.write(out.size(), part, 0, part.length);
             }
             out.sync();
+            if (pinned.path("groups")
+                    .valueStream()
+                    .anyMatch(group -> !config.topology().hasGroup(group.asInt()))) {
+                throw new ClusterException("a group was added meanwhile. Back up again, with the newest cluster.toml");
+            }
             return HexFormat.of().parseHex(pinned.path("digest").asText());
         } catch (IOException | ClusterException e) {
             throw ClusterException.of("the backup in " + path + " is unfinished: copying from " + source.id(), e);

@@ -46,6 +46,10 @@ public record Changes(String unfinished, List<Integer> moving, List<FormerSize> 
         return new Changes(unfinished, nodes, formerSizes);
     }
 
+    Changes finished() {
+        return new Changes("", List.of(), formerSizes);
+    }
+
     Changes endedBy(long stamp) {
         return new Changes(
                 unfinished,

@@ -1,8 +1,13 @@
 package dev.stillframe.cluster;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Adds and revokes client keys. It edits the cluster file's text, so that the operator's comments stay. */
+/** Adds, rotates and revokes client keys. It edits the cluster file's text, so that the operator's comments stay. */
 public final class ClientKeys {
 
     private ClientKeys() {}
@@ -43,14 +48,81 @@ public final class ClientKeys {
 
     public static void revoke(ClusterFolder folder, String name) {
         List<ClientKey> keys = folder.config().clientKeys();
-        ClientKey revoked = keys.stream()
-                .filter(key -> key.name().equals(name))
-                .findAny()
-                .orElseThrow(() -> new ClusterException("there is no key named '" + name + "'"));
-        if (revoked.admin() && keys.stream().filter(ClientKey::admin).count() == 1) {
+        ClientKey revoked = named(keys, name).getFirst();
+        if (revoked.admin()
+                && keys.stream()
+                        .filter(ClientKey::admin)
+                        .allMatch(key -> key.name().equals(name))) {
             throw new ClusterException("'" + name + "' is the only admin key. Add another first");
         }
         ClusterFileText.replaceTable(folder, revoked.sha256(), "");
+    }
+
+    /** Gives a key a second secret, and returns it. Its name stays, so a retry is recognised under either. */
+    public static String rotate(ClusterFolder folder, String name) {
+        Rotation.requireVersion(folder);
+        String secret = Keys.newBearerKey();
+        ClusterFileText.edit(folder, text -> {
+            List<ClientKey> keys = named(ClusterFileText.parse(text).clientKeys(), name);
+            if (keys.size() > 1) {
+                throw new ClusterException("'" + name + "' has two keys already. End the old one first: `stillframe"
+                        + " rotate key " + name + " --finish`");
+            }
+            byte[] old = keys.getFirst().sha256();
+            ownFiles(folder)
+                    .filter(file -> holds(file, old))
+                    .forEach(file -> PrivateFile.write(successorOf(file), secret));
+            String lines = ClusterFileText.quoted("sha256", HexFormat.of().formatHex(ClientKey.hash(secret)))
+                    + ClusterFileText.quoted(
+                            ClusterFile.OLD_HASH, HexFormat.of().formatHex(old));
+            return replaceLine(text, old, lines);
+        });
+        return secret;
+    }
+
+    /** Ends the older of a key's two secrets. If the folder's own file held it, that gets the newer. */
+    public static void finishRotation(ClusterFolder folder, String name) {
+        ClusterFileText.edit(folder, text -> {
+            List<ClientKey> keys = named(ClusterFileText.parse(text).clientKeys(), name);
+            if (keys.size() == 1) {
+                throw new ClusterException(
+                        "'" + name + "' has one key. Begin with `stillframe rotate key " + name + "`");
+            }
+            ownFiles(folder)
+                    .filter(file -> holds(successorOf(file), keys.getFirst().sha256()))
+                    .forEach(file -> PrivateFile.move(successorOf(file), file));
+            return replaceLine(text, keys.getLast().sha256(), "");
+        });
+    }
+
+    private static String replaceLine(String text, byte[] hash, String lines) {
+        String changed = text.replaceFirst(
+                "(?im)^[ \\t]*(old_)?sha256\\s*=\\s*[\"']" + HexFormat.of().formatHex(hash) + ".*\\R?", lines);
+        if (changed.equals(text)) {
+            throw new ClusterException("put the key's sha256 on a line of its own, as `stillframe key add` does");
+        }
+        return changed;
+    }
+
+    private static Stream<Path> ownFiles(ClusterFolder folder) {
+        return Stream.of(ClusterFolder.ADMIN_KEY, ClusterFolder.CLIENT_KEY).map(folder.path()::resolve);
+    }
+
+    private static Path successorOf(Path file) {
+        return file.resolveSibling(file.getFileName() + ".next");
+    }
+
+    private static boolean holds(Path file, byte[] hash) {
+        return Files.exists(file) && Arrays.equals(ClientKey.hash(PrivateFile.read(file)), hash);
+    }
+
+    private static List<ClientKey> named(List<ClientKey> keys, String name) {
+        List<ClientKey> found =
+                keys.stream().filter(key -> key.name().equals(name)).toList();
+        if (found.isEmpty()) {
+            throw new ClusterException("there is no key named '" + name + "'");
+        }
+        return found;
     }
 
     private static void requireName(String name) {

@@ -84,7 +84,7 @@ public record ClusterConfig(
         List<String> names =
                 topology.groupNumbers().stream().map(Topology::groupName).toList();
         throw new ClusterException("there is no group '" + name + "': this cluster has "
-                + (names.size() == topology.groups() ? "g0 to " + names.getLast() : String.join(", ", names)));
+                + (names.size() == topology.groupBound() ? "g0 to " + names.getLast() : String.join(", ", names)));
     }
 
     /** Where a node serves HTTP, with no path. */

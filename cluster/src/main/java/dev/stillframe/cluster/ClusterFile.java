@@ -25,6 +25,9 @@ public final class ClusterFile {
 
     public static final String NAME = "cluster.toml";
 
+    /** A client key that is being rotated has this too. It is listed twice, with the new hash first. */
+    static final String OLD_HASH = "old_sha256";
+
     static final int MAX_PORT = 65_535;
     static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9_.-]{0,63}";
     static final String NAME_RULE = "up to 64 letters, digits, dots, dashes and underscores";
@@ -89,14 +92,16 @@ public final class ClusterFile {
             if (!names.add(name)) {
                 throw table.wrong("name", "a name that no other key has");
             }
-            keys.add(new ClientKey(
-                    name,
-                    table.hex("sha256", Sha256.BYTES),
-                    table.flag("admin"),
-                    table.flag("proofs"),
-                    table.flag("reads_only"),
-                    table.texts("services"),
-                    table.flag("tables")));
+            for (String field : table.has(OLD_HASH) ? List.of("sha256", OLD_HASH) : List.of("sha256")) {
+                keys.add(new ClientKey(
+                        name,
+                        table.hex(field, Sha256.BYTES),
+                        table.flag("admin"),
+                        table.flag("proofs"),
+                        table.flag("reads_only"),
+                        table.texts("services"),
+                        table.flag("tables")));
+            }
             table.done();
         }
         return List.copyOf(keys);

@@ -111,7 +111,7 @@ final class ClusterFileText {
         return table.strip() + "\n\n";
     }
 
-    private static ClusterConfig parse(String text) {
+    static ClusterConfig parse(String text) {
         try {
             return ClusterFile.parse(text);
         } catch (IOException e) {

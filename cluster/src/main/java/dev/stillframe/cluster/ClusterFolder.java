@@ -1,12 +1,11 @@
 package dev.stillframe.cluster;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -32,6 +31,10 @@ public record ClusterFolder(Path path, ClusterConfig config) {
 
     /** Deletes a throw-away cluster, with all its data. */
     public void delete() {
+        delete(path);
+    }
+
+    static void delete(Path path) {
         try (Stream<Path> files = Files.walk(path)) {
             for (Path file : files.toList().reversed()) {
                 Files.delete(file);
@@ -41,9 +44,26 @@ public record ClusterFolder(Path path, ClusterConfig config) {
         }
     }
 
+    /** Notes here that every group has begun, but for any that is being added. */
+    public void noteBegun() {
+        config.voters().stream()
+                .filter(member -> !config.changes().moving().contains(member.node()))
+                .forEach(member -> node(member.node()).noteBegun());
+    }
+
     public NodeFolder node(int node) {
         Member member = config.member(node);
         return new NodeFolder(path.resolve(member.id()), config, member);
+    }
+
+    /** The first present member's folder that is here with its keys. A removed node's may have missed a rotation. */
+    NodeFolder anyNode() {
+        return config.members().stream()
+                .map(member -> node(member.node()))
+                .filter(node -> Files.exists(node.path().resolve(NodeFolder.CLUSTER_SECRET)))
+                .findFirst()
+                .orElseThrow(() -> new ClusterException("this needs the cluster's secret: copy any node's folder into "
+                        + path + ", with its " + NodeFolder.CLUSTER_SECRET + " and without its data"));
     }
 
     public String adminKey() {
@@ -55,18 +75,19 @@ public record ClusterFolder(Path path, ClusterConfig config) {
         return PrivateFile.read(path.resolve(CLIENT_KEY));
     }
 
-    /** The PEM certificate that signed every node's. Only a cluster with TLS has one. */
+    /** The PEM certificate that signed every node's, or two during a rotation. Only a cluster with TLS has one. */
     public Path authorityCertificate() {
         return path.resolve(AUTHORITY_CERTIFICATE);
     }
 
     /** Trusts this cluster's nodes, and nothing else. Only for a cluster with TLS. */
     public SSLContext sslContext() {
-        try (InputStream pem = Files.newInputStream(authorityCertificate())) {
+        try {
             KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
             roots.load(null, null);
-            roots.setCertificateEntry(
-                    "cluster", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            for (X509Certificate authority : PemFile.certificates(authorityCertificate())) {
+                roots.setCertificateEntry("authority-" + roots.size(), authority);
+            }
             TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trust.init(roots);
             SSLContext context = SSLContext.getInstance("TLSv1.3");

@@ -39,7 +39,7 @@ public record ClusterPlan(
     }
 
     public ClusterPlan {
-        within("groups", topology.groups(), 1, Topology.MOST_GROUPS);
+        within("groups", topology.groupBound(), 1, Topology.MOST_GROUPS);
         within("replicas", topology.replicas(), 1, Topology.MOST_REPLICAS);
         within("the number of hosts", hosts.size(), 1, 65_536);
         if (readers.count() != null) {

@@ -2,7 +2,9 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
+import dev.stillframe.core.group.ledger.EpochRegister;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -18,8 +20,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a running cluster from one epoch to the next. The cluster file is written first and says what is under way, and
- * all that follows can be repeated, so a command that is killed can be run again. One at a time holds a folder.
+ * Takes a running cluster from one epoch to the next. The cluster agrees on a change before the file or any node has it.
+ * The file then says what is under way, and all that follows can be repeated, so a command that is killed can be run again.
+ * One at a time holds a folder.
  */
 final class Epochs implements AutoCloseable {
     private static final String LOCK = ".change.lock";
@@ -73,38 +76,68 @@ final class Epochs implements AutoCloseable {
     }
 
     /** Refuses to go on from a cluster that is not running, or that has left this copy of its file behind. */
-    List<NodeStatus> requireCurrent() {
+    List<NodeStatus> requireCurrent(String command) {
         List<NodeStatus> nodes = admin.status();
         if (nodes.stream().allMatch(NodeStatus::isDown)) {
             throw new ClusterException("no node answers, and a cluster can change only while it runs: "
                     + nodes.getFirst().warnings().getFirst());
         }
         if (nodes.stream().anyMatch(node -> node.epoch() > topology().epoch())) {
-            throw new ClusterException("this copy of cluster.toml is out of date. Use the one that was last changed");
+            throw outOfDate();
         }
-        if (!config().changes().unfinished().isEmpty()) {
-            watch.await("a node to confirm this cluster.toml", () -> {
-                NodeStatus witness = witness(admin.status());
-                return witness == null || tell(witness.member())
-                        ? List.of()
-                        : List.of(witness.member().id());
-            });
+        if (canAgree()) {
+            takeOver(command, agreement().latest());
+        } else if (!command.equals(Growth.UPGRADE)) {
+            throw new ClusterException(
+                    "this cluster runs under version " + topology().version()
+                            + ", which cannot agree on a change of its nodes. Run `stillframe upgrade` first,"
+                            + " or use the command of Stillframe 0.2.0");
         }
         return nodes;
     }
 
-    /** An old node that has the file's epoch already. It refuses the roster if another copy of the file began that epoch. */
-    private @Nullable NodeStatus witness(List<NodeStatus> nodes) {
-        List<Member> joining = moving(true);
-        return nodes.stream()
-                .filter(node -> !node.isDown()
-                        && !joining.contains(node.member())
-                        && node.epoch() >= topology().epoch())
-                .findFirst()
-                .orElse(null);
+    /** The upgrade to this version needs no agreement: it is the only change allowed, and the same whoever makes it. */
+    private boolean canAgree() {
+        return topology().version() >= Version.THIRD;
     }
 
-    /** Writes the new nodes' folders, and then the file. The cluster has not heard of it yet. */
+    private EpochAgreement agreement() {
+        return new EpochAgreement(folder, admin, watch);
+    }
+
+    /** Puts a change that was agreed, and that no node runs under yet, into the file, if it is this folder's or this command's. */
+    private void takeOver(String command, ProposedEpoch agreed) {
+        if (agreed.epoch() <= topology().epoch()) {
+            return;
+        }
+        boolean own = agreement().wasProposedHere(agreed);
+        if (agreed.epoch() > topology().epoch() + 1
+                || !(own || agreed.appliedTo(config()).changes().unfinished().equals(command))) {
+            throw lostTo(agreed);
+        }
+        write(agreed.appliedTo(config()));
+        if (!own && !moving(true).isEmpty()) {
+            throw new ClusterException("the cluster has just agreed on a `" + command + "` from another copy of"
+                    + " cluster.toml, which has the new nodes' folders. This copy now lists them. Let that command"
+                    + " finish, or if its folder is lost, undo it from here");
+        }
+    }
+
+    private ClusterException lostTo(ProposedEpoch agreed) {
+        if (agreed.epoch() != topology().epoch() + 1) {
+            return outOfDate();
+        }
+        return new ClusterException("this copy of cluster.toml is out of date, and nothing was changed: the cluster has"
+                + " agreed on `stillframe "
+                + agreed.appliedTo(config()).changes().unfinished() + "` from another."
+                + " Let that finish, and use its copy. If that is lost, run the same command here");
+    }
+
+    private static ClusterException outOfDate() {
+        return new ClusterException("this copy of cluster.toml is out of date. Use the one that was last changed");
+    }
+
+    /** Writes the new nodes' folders, has the cluster agree, and then writes the file. No node runs under it yet. */
     void begin(Topology next, Newcomers where, Changes notes) {
         Topology before = topology();
         List<Integer> moving = IntStream.range(0, next.nodes())
@@ -118,6 +151,17 @@ final class Epochs implements AutoCloseable {
         if (!signingKeys.isEmpty()) {
             writeNodes(new ClusterFolder(folder.path(), changed), signingKeys);
         }
+        ProposedEpoch proposed = ProposedEpoch.of(changed);
+        ProposedEpoch agreed = canAgree() ? agreement().propose(proposed) : proposed;
+        if (!agreed.equals(proposed)) {
+            // After a later epoch it cannot tell whether this one was its own, and the keys may be needed.
+            if (agreed.epoch() == proposed.epoch()) {
+                signingKeys
+                        .keySet()
+                        .forEach(node -> ClusterFolder.delete(folder.path().resolve(next.nodeName(node))));
+            }
+            throw lostTo(agreed);
+        }
         write(changed);
     }
 
@@ -125,7 +169,7 @@ final class Epochs implements AutoCloseable {
     private void writeNodes(ClusterFolder next, Map<Integer, byte[]> signingKeys) {
         var issuer = new Issuer(folder);
         Topology later = next.config().topology();
-        Checkpoint first = later.groups() > topology().groups() ? Founding.checkpointOf(founding()) : null;
+        Checkpoint first = later.groupBound() > topology().groupBound() ? Founding.checkpointOf(founding()) : null;
         signingKeys.forEach((node, key) -> {
             issuer.issue(next.node(node), key);
             if (first != null) {
@@ -136,7 +180,6 @@ final class Epochs implements AutoCloseable {
     }
 
     private byte[] founding() {
-
         return admin.founding(admin.anyReady(config().voters()).node());
     }
 
@@ -177,20 +220,15 @@ final class Epochs implements AutoCloseable {
                         .map(Topology::groupName)
                         .toList());
         awaitAll("new nodes to be ready", joining, NodeStatus::isReady);
+        joining.forEach(member -> folder.node(member.node()).noteBegun());
     }
 
-    /** A deployment since its folders were written has left a new group out. Returns whether it runs what the first does. */
+    /** A deployment since its folders were written may have left a new group out. Returns whether it runs what the first does. */
     private boolean equip(int group) {
         NodeStatus source = leaderOf(topology().groupNumbers().getFirst());
-        NodeStatus target = leaderOf(group);
-        if (source == null || target == null || source.epoch() < topology().epoch()) {
-            return false;
-        }
-        boolean alike = source.json().path("applications").equals(target.json().path("applications"));
-        if (!alike) {
-            var _ = succeeds(() -> admin.equip(source.member().node(), group));
-        }
-        return alike;
+        return source != null
+                && source.epoch() >= topology().epoch()
+                && AdminClient.succeeds(() -> admin.equip(source.member().node(), group));
     }
 
     private @Nullable NodeStatus leaderOf(int group) {
@@ -204,41 +242,17 @@ final class Epochs implements AutoCloseable {
         if (admin.announceToAll(leaving, roster).size() < leaving.size()) {
             LockSupport.parkNanos(LAST_CALLS.toNanos());
         }
-        watch.await("the node that takes each change first", this::tellFirst);
+        List<Member> deciding = topology().votersOf(EpochRegister.groupOf(topology())).stream()
+                .map(config()::member)
+                .toList();
+        watch.await("a majority of the first group to take the change", () -> {
+            List<String> untold = deciding.stream()
+                    .filter(member -> !AdminClient.succeeds(() -> admin.announce(member.node(), roster)))
+                    .map(Member::id)
+                    .toList();
+            return deciding.size() - untold.size() >= topology().majority() ? List.of() : untold;
+        });
         admin.announceToAll(config().members(), roster);
-    }
-
-    /**
-     * Of two commands that began the same epoch from two copies of the file, the same node refuses the second. No other may
-     * stand in for it, since it may be down for only one of the two. Returns its name while it has not been told.
-     */
-    private List<String> tellFirst() {
-        NodeStatus witness = witness(admin.status());
-        List<Member> joining = moving(true);
-        Member first = witness != null
-                ? witness.member()
-                : config().members().stream()
-                        .filter(member -> !joining.contains(member))
-                        .findFirst()
-                        .orElseThrow();
-        return tell(first) ? List.of() : List.of(first.id());
-    }
-
-    private boolean tell(Member member) {
-        return succeeds(() -> admin.announce(member.node(), config().roster()));
-    }
-
-    /** False if it is worth another try. */
-    private static boolean succeeds(Runnable call) {
-        try {
-            call.run();
-            return true;
-        } catch (ClusterException e) {
-            if (AdminClient.isLasting(e)) {
-                throw e;
-            }
-            return false;
-        }
     }
 
     /** Until each of these groups has committed an entry under the file's epoch. */
@@ -278,7 +292,7 @@ final class Epochs implements AutoCloseable {
     }
 
     void finish(Changes notes) {
-        write(config().with(notes.doing("").moving(List.of())));
+        write(config().with(notes));
     }
 
     private void write(ClusterConfig changed) {

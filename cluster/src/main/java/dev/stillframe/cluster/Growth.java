@@ -13,6 +13,8 @@ import java.util.function.Supplier;
  * Called again after a failure, it finishes that change and makes no second one.
  */
 public final class Growth implements AutoCloseable {
+    static final String UPGRADE = "upgrade";
+
     private static final String RESIZE = "replicas ";
     private static final int MOST_READERS_AT_ONCE = 100;
 
@@ -74,7 +76,7 @@ public final class Growth implements AutoCloseable {
                     "the number of new groups",
                     count,
                     1,
-                    Topology.MOST_GROUPS - topology().groups());
+                    Topology.MOST_GROUPS - topology().groupBound());
             return NextEpoch.addGroups(topology(), count);
         });
     }
@@ -109,7 +111,11 @@ public final class Growth implements AutoCloseable {
     private List<String> retire(int group) {
         AdminClient admin = epochs.admin();
         try {
-            return admin.tellLeader(admin.anyReady(config().members()).node(), group, "/v1/admin/retire", "")
+            return admin.tellLeader(
+                            admin.anyReady(config().members()).node(),
+                            group,
+                            "/v1/admin/retire?epoch=" + topology().epoch(),
+                            "")
                     .path("waiting")
                     .valueStream()
                     .map(JsonNode::asText)
@@ -123,8 +129,8 @@ public final class Growth implements AutoCloseable {
     /** Records the next cluster version. Returns false if the nodes have none to go on to. */
     public boolean upgrade() {
         int next = topology().version() + 1;
-        if (!config().changes().unfinished().equals("upgrade")) {
-            List<NodeStatus> nodes = epochs.requireCurrent();
+        if (!config().changes().unfinished().equals(UPGRADE)) {
+            List<NodeStatus> nodes = epochs.requireCurrent(UPGRADE);
             List<String> behind = nodes.stream()
                     .filter(node -> node.newestVersion() < next)
                     .map(node -> node.member().id())
@@ -139,7 +145,7 @@ public final class Growth implements AutoCloseable {
                     Version.runsUnder(next),
                     "this is Stillframe " + Version.release() + ". Use the new release's command");
         }
-        change("upgrade", Newcomers.BESIDE_THE_REST, () -> NextEpoch.upgrade(topology()));
+        change(UPGRADE, Newcomers.BESIDE_THE_REST, () -> NextEpoch.upgrade(topology()));
         return true;
     }
 
@@ -147,7 +153,7 @@ public final class Growth implements AutoCloseable {
     public void resize(int wanted, Newcomers where) {
         ClusterPlan.within("replicas", wanted, 1, Topology.MOST_REPLICAS);
         String command = RESIZE + wanted;
-        epochs.requireCurrent();
+        epochs.requireCurrent(command);
         requireFinished(config().changes().unfinished().startsWith(RESIZE), command);
         resume(command);
         while (!NextEpoch.hasSize(topology(), wanted)) {
@@ -169,7 +175,7 @@ public final class Growth implements AutoCloseable {
                 .mapToLong(NodeStatus::clockMicros)
                 .max()
                 .orElseThrow();
-        epochs.finish(config().changes().endedBy(clock + PROOF_SLACK_MICROS));
+        epochs.finish(config().changes().endedBy(clock + PROOF_SLACK_MICROS).finished());
     }
 
     private List<Member> voters(Topology next) {
@@ -179,15 +185,22 @@ public final class Growth implements AutoCloseable {
     }
 
     private List<Member> change(String command, Newcomers where, Supplier<Topology> step) {
-        epochs.requireCurrent();
+        epochs.requireCurrent(command);
         requireFinished(
                 command.contains(" remove ") && !config().changes().unfinished().startsWith(RESIZE), command);
+        Changes interrupted = config().changes();
         if (!resume(command)) {
             epochs.begin(step.get(), where, config().changes().doing(command));
             epochs.carryOut();
         }
         List<Member> joined = epochs.moving(true);
-        epochs.finish(config().changes());
+        // A removal undoes only its own part of an addition. The rest has yet to be started and equipped.
+        List<Integer> left =
+                interrupted.moving().stream().filter(topology()::hasNode).toList();
+        epochs.finish(
+                left.isEmpty() || interrupted.unfinished().equals(command)
+                        ? config().changes().finished()
+                        : config().changes().doing(interrupted.unfinished()).moving(left));
         return joined;
     }
 

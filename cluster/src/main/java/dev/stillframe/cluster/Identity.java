@@ -19,7 +19,7 @@ import java.util.HexFormat;
  */
 public record Identity(
         String cluster, String node, int foundingGroups, long epoch, int groups, int replicas, boolean inferred) {
-    private static final String NAME = "identity.toml";
+    public static final String NAME = "identity.toml";
     private static final int FORMAT = 1;
     private static final int FINGERPRINT_BYTES = 8;
 
@@ -51,6 +51,12 @@ public record Identity(
         } catch (ClusterException e) {
             throw ClusterException.of(file.toString(), e);
         }
+    }
+
+    /** The replicas that each group had when the node's data was first written, or 0 if it does not say. */
+    public static int firstReplicas(NodeFolder folder) throws IOException {
+        Path file = folder.data().resolve(NAME);
+        return Files.exists(file) ? read(ClusterFile.fields(Files.readString(file))).replicas : 0;
     }
 
     /** Marks the node's data as its own. */

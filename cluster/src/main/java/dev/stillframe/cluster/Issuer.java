@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,21 +10,22 @@ import org.jspecify.annotations.Nullable;
 /** Writes folders for nodes that join a cluster which exists. Making one proves that the secrets for it are at hand. */
 final class Issuer {
     private final Path path;
-    private final byte[] secret;
+    private final Secrets secrets;
+    private final int oldestEdition;
+    private final int edition;
     private final @Nullable Authority authority;
 
     Issuer(ClusterFolder cluster) {
         path = cluster.path();
-        secret = cluster.config().everyMember().stream()
-                .map(member -> cluster.node(member.node()))
-                .filter(node -> Files.exists(node.path().resolve(NodeFolder.CLUSTER_SECRET)))
-                .findFirst()
-                .orElseThrow(() -> new ClusterException("a new node needs the cluster's secret: copy any node's "
-                        + NodeFolder.CLUSTER_SECRET + " into " + cluster.node(0).path()))
-                .clusterSecret();
+        NodeFolder model = cluster.anyNode();
+        secrets = model.secrets();
+        oldestEdition = model.oldestEdition();
         try {
-            authority = cluster.config().tls() ? new Authority(path) : null;
-        } catch (IOException | GeneralSecurityException e) {
+            authority = cluster.config().tls() ? Authority.of(path) : null;
+            edition = Files.exists(model.tlsCertificate())
+                    ? Edition.of(PemFile.certificate(model.tlsCertificate()))
+                    : oldestEdition;
+        } catch (GeneralSecurityException e) {
             throw ClusterException.of("a new node needs a certificate", e);
         }
     }
@@ -37,7 +39,14 @@ final class Issuer {
                     Files.move(folder.path(), aside);
                 }
             }
-            folder.create(secret, signingKey, authority);
+            folder.create(secrets, signingKey);
+            if (authority != null) {
+                authority.issue(folder, edition);
+                PrivateFile.write(
+                        folder.authorityCertificate(),
+                        PrivateFile.read(path.resolve(ClusterFolder.AUTHORITY_CERTIFICATE)));
+                PrivateFile.write(folder.path().resolve(NodeFolder.OLDEST_EDITION), Integer.toString(oldestEdition));
+            }
             DataFolder.sync(folder.path());
             DataFolder.sync(path);
         } catch (IOException | GeneralSecurityException e) {

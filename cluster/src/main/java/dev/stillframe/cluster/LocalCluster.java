@@ -202,11 +202,14 @@ public final class LocalCluster implements AutoCloseable {
         return String.join(" ", flags);
     }
 
-    /** Waits until every node that should be running is ready. */
+    /** Waits until every node that should be running is ready, or waits for a deployment to mend its application. */
     public void awaitReady(Duration patience) {
         long deadline = System.nanoTime() + patience.toNanos();
         for (int node : processes.keySet()) {
-            while (isRunning(node) && folder.config().topology().hasNode(node) && !admin.isReady(node)) {
+            while (isRunning(node)
+                    && folder.config().topology().hasNode(node)
+                    && !admin.isReady(node)
+                    && !admin.status(node).cannotLoadAnApplication()) {
                 requireNoUnplannedExit();
                 if (System.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {
                     throw new ClusterException(id(node) + " is not ready after " + patience.toSeconds() + " s "

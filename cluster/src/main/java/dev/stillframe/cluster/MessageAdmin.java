@@ -6,7 +6,6 @@ import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 
 /** Asks every group about its messages. A group that is down does not keep the others from answering. */
 public final class MessageAdmin {
@@ -36,22 +35,24 @@ public final class MessageAdmin {
     private MessageAdmin() {}
 
     public static Answers ask(ClusterFolder folder, Triage triage) {
-        String path = "/v1/admin/messages/" + triage.verb().name().toLowerCase(Locale.ROOT);
         try (var admin = new AdminClient(folder)) {
-            int node = admin.anyReady(folder.config().members()).node();
-            List<Answers> each = IntStream.range(0, folder.config().topology().groups())
-                    .boxed()
-                    .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Integer group) -> {
-                        try {
-                            return new Answers(List.of(admin.tellLeader(node, group, path, triage.name())), List.of());
-                        } catch (ClusterException e) {
-                            return new Answers(List.of(), List.of(Topology.groupName(group) + ": " + e.getMessage()));
-                        }
-                    }))
-                    .toList();
-            return new Answers(
-                    each.stream().flatMap(one -> one.answers().stream()).toList(),
-                    each.stream().flatMap(one -> one.problems().stream()).toList());
+            return ask(folder, admin, admin.anyReady(folder.config().members()).node(), triage);
         }
+    }
+
+    static Answers ask(ClusterFolder folder, AdminClient admin, int node, Triage triage) {
+        String path = "/v1/admin/messages/" + triage.verb().name().toLowerCase(Locale.ROOT);
+        List<Answers> each = folder.config().topology().groupNumbers().stream()
+                .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Integer group) -> {
+                    try {
+                        return new Answers(List.of(admin.tellLeader(node, group, path, triage.name())), List.of());
+                    } catch (ClusterException e) {
+                        return new Answers(List.of(), List.of(Topology.groupName(group) + ": " + e.getMessage()));
+                    }
+                }))
+                .toList();
+        return new Answers(
+                each.stream().flatMap(one -> one.answers().stream()).toList(),
+                each.stream().flatMap(one -> one.problems().stream()).toList());
     }
 }

@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,11 @@ final class NewCluster {
         for (Member member : cluster.config().members()) {
             jobs.add(() -> {
                 NodeFolder node = cluster.node(member.node());
-                node.create(secret, signingKeys.get(member.node()), authority);
+                node.create(Secrets.of(secret), signingKeys.get(member.node()));
+                if (authority != null) {
+                    authority.issue(node, 0);
+                    PrivateFile.write(node.authorityCertificate(), authority.certificate());
+                }
                 node.format();
                 return node;
             });

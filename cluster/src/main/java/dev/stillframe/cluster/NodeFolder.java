@@ -1,19 +1,25 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.Secrets;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.Checkpoints;
+import dev.stillframe.core.group.log.Vote;
 import dev.stillframe.core.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** One node's folder, named after it. With the cluster file beside it, it is all that the node's machine needs. */
 public record NodeFolder(Path path, ClusterConfig config, Member member) {
     static final String CLUSTER_SECRET = "cluster.key";
     static final String SIGNING_KEY = "signing.key";
+    static final String TLS_KEY = "tls.key";
+    static final String OLDEST_EDITION = "tls.oldest";
     private static final String GENERATION = "generation";
 
     public static NodeFolder open(Path given) {
@@ -30,18 +36,14 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
         return cluster.node(member.node());
     }
 
-    /** Makes the folder, with its keys and no data. */
-    void create(byte[] secret, byte[] signingKey, @Nullable Authority authority)
-            throws IOException, GeneralSecurityException {
+    /** Makes the folder, with its secrets, and no certificate or data. */
+    void create(Secrets secrets, byte[] signingKey) throws IOException {
         Files.createDirectory(path);
         if (member.generation() > 0) {
             PrivateFile.write(path.resolve(GENERATION), Integer.toString(member.generation()));
         }
-        PrivateFile.write(path.resolve(CLUSTER_SECRET), HexFormat.of().formatHex(secret));
+        SecretsFile.write(path.resolve(CLUSTER_SECRET), secrets);
         PrivateFile.write(path.resolve(SIGNING_KEY), HexFormat.of().formatHex(signingKey));
-        if (authority != null) {
-            authority.issue(this);
-        }
     }
 
     /** Writes the data of a node whose group, if it has one, is new. A replica with none is blank. */
@@ -62,6 +64,17 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
             Checkpoints.seed(data, first);
         } catch (IOException e) {
             throw ClusterException.of("cannot write the state of " + member.id(), e);
+        }
+    }
+
+    /** A copy that is made of this folder later is a blank replica, which cannot pass for its group at the beginning. */
+    void noteBegun() {
+        try {
+            if (Files.isWritable(data())) {
+                Files.deleteIfExists(data().resolve(Vote.FIRST_FILE));
+            }
+        } catch (IOException e) {
+            throw ClusterException.of("cannot change " + data(), e);
         }
     }
 
@@ -86,8 +99,31 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
     }
 
     /** The same on every node. It authenticates tokens, and proves to a peer that this node is a member. */
+    public Secrets secrets() {
+        return SecretsFile.read(path.resolve(CLUSTER_SECRET));
+    }
+
+    /** The one that the cluster began with, whose hashes name it. */
     public byte[] clusterSecret() {
-        return key(CLUSTER_SECRET);
+        return secrets().founding();
+    }
+
+    /** The oldest {@link Edition} of certificate that a peer may show. */
+    public int oldestEdition() {
+        Path file = path.resolve(OLDEST_EDITION);
+        String text = Files.exists(file) ? PrivateFile.read(file) : "0";
+        if (!text.matches("[0-9]{1,9}")) {
+            throw new ClusterException(file + " is damaged: it must hold a number");
+        }
+        return Integer.parseInt(text);
+    }
+
+    /** Of all the files that a rotation changes. It has 48 bits, which a gauge holds exactly. */
+    public long keysFingerprint() {
+        var all = new Encoder();
+        Stream.of(path.resolve(CLUSTER_SECRET), tlsCertificate(), authorityCertificate(), path.resolve(OLDEST_EDITION))
+                .forEach(file -> all.string(Files.exists(file) ? PrivateFile.read(file) : ""));
+        return new Decoder(Sha256.of(all.toBytes())).i64() >>> 16;
     }
 
     /** This node's Ed25519 private key. */
@@ -96,7 +132,7 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
     }
 
     public Path tlsKey() {
-        return path.resolve("tls.key");
+        return PemFile.holds(tlsCertificate(), PemFile.KEY) ? tlsCertificate() : path.resolve(TLS_KEY);
     }
 
     public Path tlsCertificate() {

@@ -2,16 +2,36 @@ package dev.stillframe.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stillframe.core.group.catalog.Catalogs;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** A node's answer to {@code GET /v1/admin/status}. One that gave none has the role {@code down}, and a warning. */
+/** A node's answer to {@code GET /v1/admin/status}. One that gave none has the role {@code down} or {@code unknown}, and a warning. */
 public record NodeStatus(Member member, JsonNode json) {
     private static final String DOWN = "down";
 
+    private static final String UNKNOWN = "unknown";
+
     static NodeStatus down(Member member, String reason) {
-        var json = JsonNodeFactory.instance.objectNode().put("role", DOWN).put("height", 0);
+        return without(member, DOWN, reason);
+    }
+
+    /** It answers, but does not take this folder's key. */
+    static NodeStatus unknown(Member member, String reason) {
+        return without(member, UNKNOWN, reason);
+    }
+
+    /** What answers at its address has another authority's certificate, so the node itself counts as down. */
+    static NodeStatus untrusted(Member member, String reason) {
+        NodeStatus status = down(member, reason);
+        ((ObjectNode) status.json).put("untrusted", true);
+        return status;
+    }
+
+    private static NodeStatus without(Member member, String role, String reason) {
+        var json = JsonNodeFactory.instance.objectNode().put("role", role).put("height", 0);
         json.putArray("warnings").add("no status: " + reason);
         return new NodeStatus(member, json);
     }
@@ -24,8 +44,30 @@ public record NodeStatus(Member member, JsonNode json) {
         return role().equals(DOWN);
     }
 
+    public boolean isUntrusted() {
+        return json.has("untrusted");
+    }
+
+    public boolean isUnknown() {
+        return role().equals(UNKNOWN);
+    }
+
+    /** A command must take a node that turns it away neither for one that is down, nor for one that is well. */
+    public NodeStatus requireKnown() {
+        if (isUnknown()) {
+            throw new ClusterException(
+                    member.id() + " answers, but gives " + warnings().getFirst()
+                            + ". Check that this folder's admin.key is valid, and that its files are this cluster's");
+        }
+        return this;
+    }
+
     public boolean isLeader() {
         return role().equals("leader");
+    }
+
+    public boolean cannotLoadAnApplication() {
+        return warnings().stream().anyMatch(warning -> warning.contains(Catalogs.UNLOADABLE));
     }
 
     public boolean isReady() {
@@ -40,6 +82,13 @@ public record NodeStatus(Member member, JsonNode json) {
 
     public boolean hasMovingShards() {
         return json.path("gauges").path("moving_shards").asLong() > 0;
+    }
+
+    /** Whether it uses the keys with this {@link NodeFolder#keysFingerprint}, and has no link left from wider trust. */
+    boolean hasTaken(long keysFingerprint) {
+        JsonNode gauges = json.path("gauges");
+        return gauges.path("keys_fingerprint").asLong(-1) == keysFingerprint
+                && gauges.path("links_to_renew").asLong() == 0;
     }
 
     public long term() {

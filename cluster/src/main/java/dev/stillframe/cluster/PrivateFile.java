@@ -36,6 +36,14 @@ public final class PrivateFile {
         }
     }
 
+    static void move(Path from, Path to) {
+        try {
+            Files.move(from, to, ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw ClusterException.of("cannot write " + to, e);
+        }
+    }
+
     public static String read(Path file) {
         try {
             return Files.readString(file).replace("\uFEFF", "").strip();

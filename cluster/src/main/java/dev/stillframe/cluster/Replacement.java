@@ -3,7 +3,6 @@ package dev.stillframe.cluster;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,21 +53,48 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
             members.set(old.node(), successorOf(old, address, signingKey));
             ClusterFolder changed =
                     ClusterFileText.rewrite(cluster, cluster.config().with(new Roster(topology, members)));
-            Map<Integer, String> untold = admin.announceToAll(
-                    cluster.config().members().stream()
-                            .filter(member -> member.node() != old.node())
-                            .toList(),
-                    changed.config().roster());
-            long missing = fence.stream()
-                    .filter(member -> untold.containsKey(member.node()))
-                    .count();
-            List<String> reasons = List.copyOf(untold.values());
-            requireFence(needed, fence.size() - missing, reasons.toArray(String[]::new));
+            List<Member> deciding = voter
+                    ? fence
+                    : cluster.config().membersOf(topology.groupNumbers().getFirst());
+            List<String> unfenced = claimSlot(admin, deciding, cluster, changed);
+            requireFence(needed, deciding.size() - unfenced.size(), unfenced.toArray(String[]::new));
+            List<String> reasons = List.copyOf(admin.announceToAll(
+                            cluster.config().members().stream()
+                                    .filter(member -> member.node() != old.node())
+                                    .toList(),
+                            changed.config().roster())
+                    .values());
 
             NodeFolder folder = changed.node(old.node());
             issuer.issue(folder, signingKey);
             return new Done(folder, reasons);
         }
+    }
+
+    /**
+     * Tells these nodes in turn, before any other, and returns those that it could not reach. Each takes one successor for
+     * a slot, and any two fences share a node. So of two commands at once only one goes on, even in a group with no leader.
+     */
+    private List<String> claimSlot(
+            AdminClient admin, List<Member> deciding, ClusterFolder before, ClusterFolder changed) {
+        var unreached = new ArrayList<String>();
+        boolean taken = false;
+        for (Member member : deciding) {
+            try {
+                admin.announce(member.node(), changed.config().roster());
+                taken = true;
+            } catch (ClusterException e) {
+                if (!AdminClient.isLasting(e)) {
+                    unreached.add(member.id() + ": " + ClusterException.reason(e));
+                } else if (taken) {
+                    throw ClusterException.of("nodes differ on who replaces " + id + ", so run this again", e);
+                } else {
+                    ClusterFileText.rewrite(changed, before.config());
+                    throw ClusterException.of("nothing was changed", e);
+                }
+            }
+        }
+        return unreached;
     }
 
     private Member successorOf(Member old, Address address, byte[] signingKey) {

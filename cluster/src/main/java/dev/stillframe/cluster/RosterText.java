@@ -141,7 +141,7 @@ final class RosterText {
         }
         var members = new ArrayList<>(byNode.values());
         int hosts = (int) members.stream().map(Member::host).distinct().count();
-        var first = new Topology(0, Version.FIRST, shape.groups(), shape.replicas(), shape.voting(), shape.seats());
+        var first = new Topology(0, Version.FIRST, shape.groupCount(), shape.replicas(), shape.voting(), shape.seats());
         return new Roster(
                 ReaderChoice.addFollowers(
                         first,
@@ -152,8 +152,8 @@ final class RosterText {
 
     private static void requireCount(Topology shape, long voters) {
         if (voters != shape.nodes()) {
-            throw new ClusterException("groups = " + shape.groups() + " and replicas = " + shape.replicas() + " need "
-                    + shape.nodes() + " [[nodes]], but there are " + voters);
+            throw new ClusterException("groups = " + shape.groupCount() + " and replicas = " + shape.replicas()
+                    + " need " + shape.nodes() + " [[nodes]], but there are " + voters);
         }
     }
 

@@ -48,7 +48,7 @@ final class Load {
         this.workload = workload;
         this.recorder = recorder;
         this.random = random;
-        cells = IntStream.range(0, CELLS_PER_GROUP * config.topology().groups())
+        cells = IntStream.range(0, CELLS_PER_GROUP * config.topology().groupBound())
                 .mapToObj(shard -> "cell-" + shard)
                 .filter(setup.placement()::containsKey)
                 .toList();

@@ -46,7 +46,7 @@ final class ProcessScenarios {
     static void killAll(Act act) {
         Stage stage = act.stage();
         List<Member> minorities = new ArrayList<>();
-        for (int group = 0; group < stage.config.topology().groups(); group++) {
+        for (int group : stage.config.topology().groupNumbers()) {
             List<Member> members = new ArrayList<>(stage.config.membersOf(group));
             Collections.shuffle(members, act.random());
             minorities.addAll(members.subList(0, stage.minority()));

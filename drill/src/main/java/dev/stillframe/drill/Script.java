@@ -17,9 +17,9 @@ public abstract class Script {
             @Override
             void play(Stage stage, Random random) {
                 Time.pass(Act.SPELL);
+                List<Integer> groups = stage.config.topology().groupNumbers();
                 for (Scenario scenario : scenarios) {
-                    scenario.play(new Act(
-                            stage, random.nextInt(stage.config.topology().groups()), random));
+                    scenario.play(new Act(stage, groups.get(random.nextInt(groups.size())), random));
                 }
             }
         };
@@ -40,12 +40,12 @@ public abstract class Script {
     }
 
     private static List<Runnable> drawRound(Stage stage, Random random) {
-        int groups = stage.config.topology().groups();
-        int first = random.nextInt(groups);
+        List<Integer> groups = stage.config.topology().groupNumbers();
+        int first = random.nextInt(groups.size());
         List<Runnable> round = new ArrayList<>();
-        for (int struck = 0, most = 1 + random.nextInt(groups); struck < most; struck++) {
+        for (int struck = 0, most = 1 + random.nextInt(groups.size()); struck < most; struck++) {
             Scenario scenario = Scenario.values()[random.nextInt(Scenario.values().length)];
-            Act act = new Act(stage, (first + struck) % groups, new Random(random.nextLong()));
+            Act act = new Act(stage, groups.get((first + struck) % groups.size()), new Random(random.nextLong()));
             if (scenario.reach() == Scenario.Reach.CLUSTER) {
                 return List.of(() -> scenario.play(act));
             }

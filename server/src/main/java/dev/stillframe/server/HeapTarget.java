@@ -15,6 +15,12 @@ final class HeapTarget {
     /** For the garbage of calls, which dies young. */
     private static final long BYTES_PER_LANE = 128 << 20;
 
+    /**
+     * Recent snapshots outlive young collections, and each collection marks them all again. This much room for garbage makes
+     * those about as far apart as a snapshot lasts.
+     */
+    private static final int ROOM_PER_SNAPSHOT_BYTE = 10;
+
     private static final long LEAST_BYTES = 128 << 20;
 
     /** The heap is looked at once a second, and may grow meanwhile. */
@@ -27,6 +33,7 @@ final class HeapTarget {
     private final List<GarbageCollectorMXBean> majorCycles;
 
     private long cycles = -1;
+    private long liveBytes;
     private volatile long targetBytes = mostBytes;
 
     HeapTarget(int lanes) {
@@ -39,10 +46,18 @@ final class HeapTarget {
     }
 
     /** Call this about once a second, away from the replica's thread. */
-    void adjust() {
-        if (!majorCycles.isEmpty() && majorCycles.getFirst().getCollectionCount() != cycles) {
+    void adjust(long snapshotBytes) {
+        if (majorCycles.isEmpty()) {
+            return;
+        }
+        if (majorCycles.getFirst().getCollectionCount() != cycles) {
             cycles = majorCycles.getFirst().getCollectionCount();
-            targetBytes = Math.min(mostBytes, suitedBytes(ProcessUsage.liveHeapBytes()));
+            liveBytes = ProcessUsage.liveHeapBytes();
+        }
+        long roomBytes = ROOM_PER_SNAPSHOT_BYTE * snapshotBytes / GROWTH_BYTES * GROWTH_BYTES;
+        long suited = Math.min(mostBytes, suitedBytes(liveBytes) + roomBytes);
+        if (suited != targetBytes) {
+            targetBytes = suited;
             ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                     .setVMOption("SoftMaxHeapSize", Long.toString(targetBytes));
         }

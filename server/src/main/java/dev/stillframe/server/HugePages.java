@@ -3,9 +3,12 @@ package dev.stillframe.server;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.stillframe.cluster.Linux;
+import dev.stillframe.server.lane.ThreadClock;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,10 +31,17 @@ final class HugePages {
     private static final int MADV_COLLAPSE = 25;
     private static final long PAGE_BYTES = 2 << 20;
 
+    /** Each call interrupts every core, even if all its pages are huge already. */
+    private static final long STEP_BYTES = 8 * PAGE_BYTES;
+
     /** A node with less heap is unmapped soon enough, and is spared the work. */
     private static final long LEAST_HEAP_BYTES = 128 << 20;
 
     private static final long PERIOD_NANOS = 10_000_000_000L;
+    /** Of all that the node has used. A node that does little gains little from huge pages, and may wait for them. */
+    private static final int MOST_CPU_PERCENT = 2;
+
+    private static final int FIRST_PERIODS = 6;
     private static final int MOST_PERIODS = 64;
 
     /** A mapping that is anonymous or the heap's, and its figures in kilobytes. */
@@ -72,17 +82,18 @@ final class HugePages {
         return found;
     }
 
-    /** Looks whenever the heap has changed size, and otherwise less and less often. */
+    /** Looks whenever the heap has grown by a quarter past its largest, and otherwise less and less often. */
     private static void follow() {
         Advise advise = null;
-        long heapBytes = 0;
+        long largestBytes = 0;
         int pause = 1;
         for (int waited = 1; ; waited++) {
             LockSupport.parkNanos(PERIOD_NANOS);
-            boolean resized = Runtime.getRuntime().totalMemory() != heapBytes;
-            heapBytes = Runtime.getRuntime().totalMemory();
-            if (heapBytes >= LEAST_HEAP_BYTES && (resized || waited >= pause)) {
-                pause = resized ? 1 : Math.min(2 * pause, MOST_PERIODS);
+            long heapBytes = Runtime.getRuntime().totalMemory();
+            boolean grown = heapBytes > largestBytes + largestBytes / 4;
+            if (heapBytes >= LEAST_HEAP_BYTES && (grown || waited >= pause)) {
+                pause = grown ? FIRST_PERIODS : Math.min(2 * pause, MOST_PERIODS);
+                largestBytes = grown ? heapBytes : Math.min(largestBytes, 2 * heapBytes);
                 waited = 0;
                 advise = advise == null ? link() : advise;
                 for (Mapping mapping : worthCollapsing(smaps())) {
@@ -97,11 +108,19 @@ final class HugePages {
      * changes no contents, so it does no harm if it fails, as before Linux 6.1, or if the mapping has changed meanwhile.
      */
     private static void collapse(Mapping mapping, Advise advise) {
-        for (long at = mapping.start(); at < mapping.end(); at += PAGE_BYTES) {
+        for (long at = mapping.start(); at < mapping.end(); at += STEP_BYTES) {
+            while (hasSpentItsShare()) {
+                LockSupport.parkNanos(PERIOD_NANOS / 5);
+            }
             long began = System.nanoTime();
-            advise.call(at, PAGE_BYTES, MADV_COLLAPSE);
+            advise.call(at, Math.min(STEP_BYTES, mapping.end() - at), MADV_COLLAPSE);
             LockSupport.parkNanos(System.nanoTime() - began);
         }
+    }
+
+    private static boolean hasSpentItsShare() {
+        long processNanos = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
+        return 100 * ThreadClock.cpuNanos(Thread.currentThread()) > MOST_CPU_PERCENT * processNanos;
     }
 
     private static String smaps() {

@@ -24,6 +24,10 @@ final class Machine {
             int cores = (int) Math.min(given, Math.ceilDiv(Math.max(given, hostCores()), readersHere));
             suited = topology.isVoter(self.node()) ? cores - 1 : cores;
         }
+        // stillframe.lanes fixes the most lanes, which can leave cores to other programs or measure one lane alone.
+        // It is unset because a node gathers its clients on as few lanes as their load needs, which saves as much
+        // CPU. Set it if the cores that the JVM sees are not the node's to use. See "Few lanes, and fewer wake-ups"
+        // in journal/lanes.md.
         return Math.max(1, Integer.getInteger("stillframe.lanes", suited));
     }
 

@@ -10,13 +10,12 @@ import dev.stillframe.cluster.Roster;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.base.wire.MalformedException;
-import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.survey.Vitals;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.lane.CallStats;
-import dev.stillframe.server.lane.Engine;
 import dev.stillframe.server.lane.Lanes;
 import dev.stillframe.server.link.FaultyInbox;
 import dev.stillframe.server.link.Inbox;
@@ -32,32 +31,36 @@ import dev.stillframe.server.routes.Reports;
 import dev.stillframe.server.routes.Routes;
 import dev.stillframe.server.routes.Shared;
 import java.io.IOException;
-import java.lang.ref.WeakReference;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Joins a replica to its sockets and disk, and gives it turns. The thread that makes a node owns it. */
+/** Joins a replica to its sockets and disk, and gives it turns. The thread that makes a node owns it, until its {@link Standby} takes over. */
 final class NodeLoop {
     /** Service code runs on the node's stack, and must meet its counted depth limit before it meets the real one. */
     static final long STACK_BYTES = 64 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeLoop.class);
     private static final long MAX_WAIT_MICROS = 250_000;
+    private static final long STOPPING_WAIT_MICROS = 25_000;
     private static final long SWEEP_NANOS = 1_000_000_000;
     private static final long ADOPTION_WAIT_NANOS = 100_000;
     private static final long LEAVING_SECONDS = 3;
 
     private final Transport transport = new Transport();
     private final PolledLoop loop = transport.loop();
+    private final Owner owner = Owner.current();
+    private final Standby standby = new Standby(this::takeTurns);
+    private final InlineWorker log = new InlineWorker(new ThreadWorker("log", loop), loop, standby, this::isAtEase);
+    private final CountDownLatch stopped = new CountDownLatch(1);
     private final FaultyDisk disk;
     private final RealHost host;
     private final RosterFile rosterFile;
@@ -68,39 +71,39 @@ final class NodeLoop {
     private final HttpBudget httpBudget;
     private final Lanes lanes;
     private final Stalls stalls = new Stalls(this::restart);
+    private final ServiceRunner service = new ServiceRunner(loop, stalls, standby, this::isAtEase);
     private final HeapTarget heap;
     private final boolean storeBorrows;
     private final Runnable chores;
+    private final Tls.Latest tls;
+    private NodeKeys nodeKeys;
     private long sweptNanos = System.nanoTime();
-    private WeakReference<Catalog> code = new WeakReference<>(Catalog.EMPTY);
     private long borrowedBytes = -1;
     private boolean stopping;
     private boolean restarting;
     private boolean removed;
     private long turnNanos;
 
+    /** Whether there has been any event but batches and the log's writes since the last turn. */
+    private boolean tasked;
+
     NodeLoop(NodeFolder folder, NodeOptions options) throws IOException {
         Member self = folder.member();
         long heapBytes = Runtime.getRuntime().maxMemory();
-        Tls tls = Tls.of(folder);
+        nodeKeys = NodeKeys.read(folder);
+        tls = new Tls.Latest(nodeKeys.tls());
         disk = new FaultyDisk(DataFolder.lock(folder.data()));
         boolean identified = Identity.check(folder);
         rosterFile = new RosterFile(folder, disk);
         ClusterConfig config = rosterFile.load();
         settings = NodeSettings.of(folder, config, options);
+        settings.rotate(nodeKeys.secrets());
         var membership = new Membership(config, this::take);
         inbox = new FaultyInbox(membership, options.linkDelayMicros(), loop, new ReplicaInbox());
         links = new Links(
-                membership,
-                self.node(),
-                settings.tokenSecret(),
-                heapBytes,
-                transport,
-                tls,
-                threads("resolver", 4),
-                inbox);
+                membership, self.node(), settings::secrets, heapBytes, transport, tls, threads("resolver", 4), inbox);
         // Recover before listening: a peer or client that is refused goes elsewhere at once.
-        host = new RealHost(links, inbox, disk, loop, stalls);
+        host = new RealHost(links, inbox, disk, loop, log, service);
         replica = Replica.start(settings, host);
         if (!identified) {
             Adoption.adopt(folder, replica, () -> loop.run(ADOPTION_WAIT_NANOS));
@@ -119,24 +122,31 @@ final class NodeLoop {
                 HttpBudget.connectionsWithin(heapBytes, Machine.descriptorsForClients()),
                 replica.memory().httpBytes());
         int laneCount = Machine.lanes(config, self);
+        stalls.allowFor(laneCount);
         lanes = new Lanes(
                 laneCount,
                 address(self, self.httpPort()),
                 httpBudget,
                 new Lanes.Setup(
                         tls,
-                        config.limits(),
+                        replica,
+                        loop::wake,
                         lane -> new Routes(shared, lane),
-                        wake -> new Engine.Real(replica, replica.openLane(wake, loop::wake)),
-                        wake -> new Engine.Real(replica, replica.openSlowLane(wake, loop::wake))));
+                        replica::tryToParse,
+                        thread -> stalls.add(thread, turnNanos)));
         var keys = new KeyWatcher(folder.clusterFile(), access::replaceKeys);
+        var ownKeys = new NodeKeys.Watcher(folder, nodeKeys, later -> loop.execute(() -> rotate(later)));
         heap = new HeapTarget(laneCount);
         storeBorrows = NodeSettings.storeBorrows(config, self, options);
         lendToStore();
-        chores = () -> aside.execute(() -> {
-            keys.run();
-            heap.adjust();
-        });
+        chores = () -> {
+            long snapshotBytes = storeBorrows ? 0 : replica.snapshotBytes();
+            aside.execute(() -> {
+                keys.run();
+                ownKeys.run();
+                heap.adjust(snapshotBytes);
+            });
+        };
         LOG.info(
                 "{} serves {} (Stillframe {}, pid {}, heap {} MiB, store {} MiB, {} lanes, {}, TLS {})",
                 self.id(),
@@ -150,18 +160,55 @@ final class NodeLoop {
                 tls.name());
     }
 
-    /** Returns after a planned stop. */
+    /** For the thread that made it. */
     void run() {
-        while (!lanes.haveStopped()) {
-            turnNanos = System.nanoTime();
-            long idleMicros = replica.turn();
-            boolean watchful = tendLanes() || stopping;
-            sweepIfDue();
-            awaitEvents(watchful ? Math.min(idleMicros, Lanes.CHECK_NANOS / 1000) : idleMicros);
+        standby.serve();
+    }
+
+    /** Opens after a planned stop. */
+    CountDownLatch stopped() {
+        return stopped;
+    }
+
+    /** Returns true after a planned stop, and false once another thread has taken over. */
+    private boolean takeTurns() {
+        owner.take();
+        loop.handTo(Thread.currentThread());
+        tasked = true;
+        while (!stopping || !lanes.haveStopped()) {
+            if (!step()) {
+                return false;
+            }
         }
         if (removed) {
             Halt.removed();
         }
+        stopped.countDown();
+        return true;
+    }
+
+    /** A turn, and then a job or a wait. It is a method of its own, since the loop would stay interpreted for minutes. */
+    private boolean step() {
+        turnNanos = System.nanoTime();
+        long idleMicros = tasked ? replica.turn() : replica.turnAfterBatches();
+        httpBudget.resize(replica.memory().httpBytes());
+        sweepIfDue();
+        InlineWorker worker = log.hasKept() ? log : service.worker;
+        if (!worker.hasKept()) {
+            tasked = awaitEvents(stopping ? Math.min(idleMicros, STOPPING_WAIT_MICROS) : idleMicros);
+            return true;
+        }
+        long beganNanos = System.nanoTime();
+        if (!worker.runKept()) {
+            return false;
+        }
+        replica.ranJob((System.nanoTime() - beganNanos) / 1000);
+        tasked = loop.run(0) || !worker.equals(log);
+        return true;
+    }
+
+    private boolean isAtEase() {
+        return replica.isAtEase();
     }
 
     /** Whether it stopped only to be started again. */
@@ -169,35 +216,9 @@ final class NodeLoop {
         return restarting;
     }
 
-    /** Returns whether they need another look soon. */
-    private boolean tendLanes() {
-        httpBudget.resize(replica.memory().httpBytes());
-        boolean watchful = lanes.watch(turnNanos, thread -> stalls.add(thread, turnNanos));
-        if (watchful && !code.refersTo(replica.catalog())) {
-            code = new WeakReference<>(replica.catalog());
-            lanes.codeChanged();
-        }
-        return watchful;
-    }
-
-    /**
-     * A quiet node wakes for each event. A busy one first sleeps out its pace, and then takes all that has come, because
-     * wake-ups and system calls would otherwise be most of its work.
-     */
-    private void awaitEvents(long idleMicros) {
-        long waitNanos = Math.min(idleMicros, MAX_WAIT_MICROS) * 1000;
-        long nowNanos = System.nanoTime();
-        long pauseNanos = turnNanos + replica.paceMicros() * 1000 - nowNanos;
-        if (waitNanos > 0 && pauseNanos > 0) {
-            LockSupport.parkNanos(pauseNanos);
-            replica.overslept(Math.max(0, System.nanoTime() - nowNanos - pauseNanos) / 1000);
-            waitNanos -= pauseNanos;
-        }
-        if (waitNanos > 0) {
-            loop.run(waitNanos);
-        } else {
-            loop.runNow();
-        }
+    /** Returns whether there were any events but batches. */
+    private boolean awaitEvents(long idleMicros) {
+        return loop.run(Math.clamp(idleMicros, 0, MAX_WAIT_MICROS) * 1000);
     }
 
     /** Begins a planned stop. Any thread may call this. */
@@ -210,8 +231,15 @@ final class NodeLoop {
 
     /** A node that has been removed keeps its old topology for its last calls. */
     private boolean take(Roster roster) {
-        rosterFile.keep(roster);
         Topology next = roster.topology();
+        if (next.isVoter(settings.self())
+                && next.hasOutgrown(settings.topology().replicas())
+                && !replica.footing().empty()) {
+            LOG.warn("restarting: its group has grown since this disk was in use");
+            rosterFile.keepForNextStart(roster);
+            Restart.now();
+        }
+        rosterFile.keep(roster);
         if (!next.hasNode(settings.self())) {
             leave();
             return false;
@@ -274,6 +302,15 @@ final class NodeLoop {
         }
     }
 
+    private void rotate(NodeKeys later) {
+        settings.rotate(later.secrets());
+        tls.replace(later.tls());
+        if (later.trustsLessThan(nodeKeys)) {
+            links.renew();
+        }
+        nodeKeys = later;
+    }
+
     private void lendToStore() {
         long spareBytes = storeBorrows ? heap.spareBytes() : borrowedBytes;
         if (spareBytes != borrowedBytes) {
@@ -297,6 +334,7 @@ final class NodeLoop {
         var gauges = new HashMap<>(links.gauges());
         gauges.putAll(lanes.gauges());
         gauges.put("stuck_threads", stalls.threads());
+        gauges.put("keys_fingerprint", nodeKeys.fingerprint());
         gauges.put("stalls", stalls.total());
         return gauges;
     }

@@ -3,20 +3,19 @@ package dev.stillframe.server;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.core.base.wire.MalformedException;
-import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes this process a node: its thread, its signals and its exit status. */
 public final class NodeMain {
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
-    private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
+    private static final long STOP_PATIENCE_S = 10;
 
     private NodeMain() {}
 
@@ -34,14 +33,13 @@ public final class NodeMain {
             started.join().run();
         };
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
-        Thread thread = new FastThreadLocalThread(null, life, "node", NodeLoop.STACK_BYTES);
-        thread.start();
+        Standby.startThread(life);
         try {
             NodeLoop node = started.join();
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, thread), "stop"));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
             Director.calm();
             HugePages.start();
-            thread.join();
+            node.stopped().await();
             if (node.wantsRestart()) {
                 Restart.now(); // On this thread, which no launcher has tied to one core.
             }
@@ -63,10 +61,13 @@ public final class NodeMain {
         });
     }
 
-    private static void stop(NodeLoop node, Thread thread) {
+    private static void stop(NodeLoop node) {
         node.stop();
         try {
-            LOG.info(thread.join(STOP_PATIENCE) ? "stopped" : "stopped with calls still under way");
+            LOG.info(
+                    node.stopped().await(STOP_PATIENCE_S, TimeUnit.SECONDS)
+                            ? "stopped"
+                            : "stopped with calls still under way");
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

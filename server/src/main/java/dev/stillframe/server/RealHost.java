@@ -5,8 +5,6 @@ import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.server.link.FaultyInbox;
 import dev.stillframe.server.link.Links;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -18,7 +16,6 @@ import java.util.random.RandomGenerator;
 final class RealHost implements Host {
     private final Uptime uptime = Uptime.ofThisMachine();
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final Links links;
     private final FaultyInbox faults;
     private final Disk disk;
@@ -29,21 +26,21 @@ final class RealHost implements Host {
     private final ServiceRunner serviceWorker;
     private volatile long wallErrorMicros;
 
-    RealHost(Links links, FaultyInbox faults, Disk disk, Executor loop, Stalls stalls) {
+    RealHost(Links links, FaultyInbox faults, Disk disk, Executor loop, Worker logWorker, ServiceRunner serviceWorker) {
         this.links = links;
         this.faults = faults;
         this.disk = disk;
-        this.logWorker = new ThreadWorker("log", loop);
+        this.logWorker = logWorker;
         this.bulkWorker = new ThreadWorker("bulk", loop);
         this.fillWorker =
                 new ThreadWorker("fill", Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 3), loop);
         this.proofWorker = new ThreadWorker("proof", loop);
-        this.serviceWorker = new ServiceRunner(loop, stalls);
+        this.serviceWorker = serviceWorker;
     }
 
     @Override
     public Worker serviceWorker() {
-        return serviceWorker;
+        return serviceWorker.worker;
     }
 
     @Override
@@ -69,11 +66,6 @@ final class RealHost implements Host {
     /** Injects a fault. */
     void missetWallClock(long errorMs) {
         wallErrorMicros = errorMs * 1000;
-    }
-
-    @Override
-    public long cpuMicros() {
-        return threads.getCurrentThreadCpuTime() / 1000;
     }
 
     @Override

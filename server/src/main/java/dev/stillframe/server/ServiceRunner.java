@@ -1,27 +1,30 @@
 package dev.stillframe.server;
 
-import dev.stillframe.core.runtime.host.Worker;
+import dev.stillframe.core.runtime.host.Worker.Job;
 import dev.stillframe.core.sandbox.ServiceThread;
 import dev.stillframe.server.lane.ThreadClock;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The worker that runs updates. The replica can give up on it, and the next job then gets a new thread. */
-final class ServiceRunner implements Worker {
+/** The worker that runs updates. The replica can give up on its job, and the next then gets another thread. */
+final class ServiceRunner {
+    final InlineWorker worker;
+
     private final Executor loop;
     private final Stalls stalls;
     private @Nullable Runner runner;
 
-    ServiceRunner(Executor loop, Stalls stalls) {
+    ServiceRunner(Executor loop, Stalls stalls, Standby standby, BooleanSupplier atEase) {
         this.loop = loop;
         this.stalls = stalls;
+        this.worker = new InlineWorker(this::submit, loop, standby, atEase);
     }
 
-    @Override
-    public <T> void submit(Job<T> job, Consumer<T> done) {
+    private <T> void submit(Job<T> job, Consumer<T> done) {
         if (runner == null) {
             runner = new Runner();
             runner.thread.start();
@@ -29,20 +32,29 @@ final class ServiceRunner implements Worker {
         runner.submit(job, done);
     }
 
-    /** The processor time that the current thread has used. */
+    /** The processor time that the present job's thread has used. */
     long cpuMicros() {
-        return runner == null ? 0 : ThreadClock.cpuNanos(runner.thread) / 1000;
+        ServiceThread thread = thread();
+        return thread == null ? 0 : ThreadClock.cpuNanos(thread) / 1000;
     }
 
-    /** Drops the running job and those behind it. None of them will be heard of again. */
+    /** Drops the running job, which will never be heard of again. */
     void abandon() {
-        if (runner != null) {
-            runner.thread.abandon();
-            runner.jobs.clear();
+        ServiceThread thread = thread();
+        if (thread == null) {
+            return;
+        }
+        thread.abandon();
+        stalls.add(thread, System.nanoTime());
+        if (runner != null && thread.equals(runner.thread)) {
             runner.jobs.add(() -> {});
-            stalls.add(runner.thread, System.nanoTime());
             runner = null;
         }
+        worker.abandoned();
+    }
+
+    private @Nullable ServiceThread thread() {
+        return worker.borrowed() != null || runner == null ? worker.borrowed() : runner.thread;
     }
 
     private final class Runner {

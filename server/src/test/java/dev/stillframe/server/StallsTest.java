@@ -24,7 +24,18 @@ class StallsTest {
     }
 
     @Test
-    void soDoesOneThatNeverEnds() {
+    void oneOnEachOfManyLanesDoesNot() {
+        stalls.allowFor(24);
+        for (int i = 0; i < 24; i++) {
+            stalls.add(Thread.currentThread(), 0);
+        }
+        stalls.check(0);
+
+        assertThat(restarts).isEmpty();
+    }
+
+    @Test
+    void oneThatNeverEndsRestartsIt() {
         stalls.add(Thread.currentThread(), 0);
         stalls.check(Stalls.LONGEST_NANOS);
         assertThat(restarts).isEmpty();

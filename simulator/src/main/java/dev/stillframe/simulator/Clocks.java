@@ -50,8 +50,22 @@ public final class Clocks {
         return readingAtAnchorMicros + elapsedMicros + elapsedMicros * driftPpm / MILLION;
     }
 
+    /** What a right wall clock would show. */
+    public long trueWallMicros() {
+        return EPOCH_MICROS + timeline.nowMicros();
+    }
+
+    public boolean isMisset() {
+        return wallErrorMicros != 0;
+    }
+
+    /** How far the wall clock is ahead, if it is. */
+    public long aheadMicros() {
+        return Math.max(0, wallErrorMicros);
+    }
+
     long wallMicros() {
-        return EPOCH_MICROS + timeline.nowMicros() + wallErrorMicros;
+        return trueWallMicros() + wallErrorMicros;
     }
 
     /** The true time in which the monotonic clock advances by {@code micros}. */

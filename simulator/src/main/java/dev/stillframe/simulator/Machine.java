@@ -6,6 +6,7 @@ import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.host.MemoryDisk;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
@@ -88,12 +89,23 @@ public final class Machine {
             return;
         }
         note("hears of " + heard);
+        boolean outgrown = settings.hasGroup()
+                && heard.hasOutgrown(known.replicas())
+                && !replica.footing().empty();
         known = heard;
-        if (heard.hasNode(node())) {
+        if (heard.hasNode(node()) && outgrown) {
+            cluster.timeline().after(0, this::startBlank);
+        } else if (heard.hasNode(node())) {
             replica.adopt(heard);
         } else {
             drain();
         }
+    }
+
+    private void startBlank() {
+        kill();
+        drive.insert(new MemoryDisk());
+        start();
     }
 
     public Drive drive() {
@@ -149,7 +161,7 @@ public final class Machine {
                     known,
                     node(),
                     settings.limits(),
-                    settings.tokenSecret(),
+                    settings.foundingSecret(),
                     settings.signingKey(),
                     settings.heapBytes(),
                     settings.storeBytes());
@@ -222,7 +234,8 @@ public final class Machine {
     void receive(int from, Topology theirs, byte[] batch) {
         if (process != null) {
             traffic = traffic.received(batch.length);
-            process.post(replica -> {
+            process.postBatch(replica -> {
+                processor.received(from, batch.length);
                 if (known.admits(from, theirs.epoch())) {
                     learn(theirs, replica);
                     if (theirs.epoch() <= settings.topology().epoch()) {
@@ -233,11 +246,12 @@ public final class Machine {
         }
     }
 
-    void send(int to, byte[] batch) {
+    /** It leaves once the work before it is done. */
+    void send(int to, byte[] batch, long afterMicros) {
         traffic = traffic.sent(batch.length);
         cluster.trace().absorb(to, batch);
         cluster.observers().forEach(observer -> observer.sent(this, to, batch));
-        cluster.network().send(this, to, batch);
+        cluster.network().send(this, to, batch, afterMicros);
     }
 
     void linkDown(int peer) {
@@ -247,10 +261,14 @@ public final class Machine {
     }
 
     void connect(BiConsumer<Replica, Consumer<Response>> call, Consumer<Response> client) {
+        reach((running, reply) -> running.accept(call, reply), client);
+    }
+
+    void reach(BiConsumer<ReplicaProcess, Consumer<Response>> call, Consumer<Response> client) {
         if (process == null) {
             client.accept(REFUSED);
         } else {
-            process.accept(call, client);
+            call.accept(process, client);
         }
     }
 

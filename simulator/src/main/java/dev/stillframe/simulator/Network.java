@@ -67,7 +67,7 @@ public final class Network {
         return faults.stream().anyMatch(fault -> fault.loss() == 1 && fault.appliesTo(from, to));
     }
 
-    void send(Machine sender, int to, byte[] batch) {
+    void send(Machine sender, int to, byte[] batch, long afterMicros) {
         int from = sender.node();
         Topology topology = sender.settings().topology();
         long lagMicros = 0;
@@ -83,7 +83,8 @@ public final class Network {
                 jitterMicros += fault.jitterMicros();
             }
         }
-        long inOrderMicros = Math.max(cluster.timeline().nowMicros() + latencyMicros(), lastArrivalMicros[from][to]);
+        long inOrderMicros =
+                Math.max(cluster.timeline().nowMicros() + afterMicros + latencyMicros(), lastArrivalMicros[from][to]);
         lastArrivalMicros[from][to] = inOrderMicros;
         for (int copy = 0; copy < copies; copy++) {
             long arrivalMicros = inOrderMicros + lagMicros + random.nextLong(jitterMicros + 1);

@@ -3,11 +3,14 @@ package dev.stillframe.simulator;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.replica.Replica;
+import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.ServiceLog;
+import dev.stillframe.core.runtime.host.StepCost;
 import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -46,13 +49,16 @@ final class ReplicaProcess implements Host {
     private final Queue<Consumer<Replica>> inbox = new ArrayDeque<>();
     private final List<Runnable> frozen = new ArrayList<>();
     private final Map<Long, Consumer<Response>> clients = new LinkedHashMap<>();
+    private final List<SimulatedLane> lanes;
     private long calls;
+    private long busyUntilMicros;
     private long earliestTurnMicros;
     private long nextTurnMicros = Long.MAX_VALUE;
     private boolean inTurn;
     private boolean paused;
     private boolean draining;
     private boolean ended;
+    private boolean tasked = true;
     private String tracedView = "";
 
     ReplicaProcess(
@@ -68,11 +74,12 @@ final class ReplicaProcess implements Host {
         replicaRandom = random.split();
         logWorker = new SimulatedWorker(this, machine, random.split(), LOG_JOB_MICROS);
         bulkWorker = new SimulatedWorker(this, machine, random.split(), BULK_JOB_MICROS);
-        proofWorker = new SimulatedWorker(this, machine, random.split(), PROOF_JOB_MICROS);
+        proofWorker = SimulatedWorker.withoutDisk(this, machine, random.split(), PROOF_JOB_MICROS);
         serviceWorker = SimulatedWorker.withoutDisk(this, machine, random.split(), SERVICE_JOB_MICROS);
         ended = true; // Stays so if the start fails, which cancels any job that it has submitted.
         replica = Replica.start(settings, this);
         ended = false;
+        lanes = machine.processor().start(this, cluster.timeline());
         turnBy(0);
     }
 
@@ -87,8 +94,8 @@ final class ReplicaProcess implements Host {
     }
 
     @Override
-    public long cpuMicros() {
-        return machine.processor().usedMicros();
+    public StepCost costOfStep(Request call) {
+        return machine.processor().costOfStep(call);
     }
 
     @Override
@@ -98,7 +105,8 @@ final class ReplicaProcess implements Host {
 
     @Override
     public void send(int node, byte[] batch, int length) {
-        machine.send(node, Arrays.copyOf(batch, length));
+        machine.processor().link(node);
+        machine.send(node, Arrays.copyOf(batch, length), machine.processor().owedMicros());
     }
 
     @Override
@@ -133,7 +141,9 @@ final class ReplicaProcess implements Host {
 
     @Override
     public Program load(byte[] jar, int spread) throws InvalidApplication {
-        return Programs.load(wrongJar == null ? jar : wrongJar, spread);
+        Program right = Programs.load(jar, spread);
+        Program wrong = wrongJar == null ? right : Programs.load(wrongJar, spread);
+        return wrong.name().equals(right.name()) ? wrong : right;
     }
 
     Replica replica() {
@@ -154,7 +164,15 @@ final class ReplicaProcess implements Host {
 
     /** Queues an event for the replica's thread. */
     void post(Consumer<Replica> event) {
-        inbox.add(event);
+        postBatch(own -> {
+            tasked = true;
+            event.accept(own);
+        });
+    }
+
+    /** A batch, which need not lead to a whole turn. */
+    void postBatch(Consumer<Replica> arrival) {
+        inbox.add(arrival);
         turnBy(earliestTurnMicros);
     }
 
@@ -164,14 +182,36 @@ final class ReplicaProcess implements Host {
     }
 
     void accept(BiConsumer<Replica, Consumer<Response>> call, Consumer<Response> client) {
+        Consumer<Response> reply = replyTo(client);
+        post(_ -> call.accept(replica, reply));
+    }
+
+    /** A read goes straight to a lane, if there are threads for them. */
+    void accept(Request request, Consumer<Response> client) {
+        if (request.update() || lanes.isEmpty()) {
+            accept((_, reply) -> replica.submit(request, reply), client);
+        } else {
+            lanes.get((int) (calls % lanes.size())).submit(request, replyTo(client));
+        }
+    }
+
+    /** Runs a lane's code, which must keep away from what the replica's thread owns. */
+    void onAnotherThread(Runnable work) {
+        blamed(() -> Owner.asAnother(() -> {
+            work.run();
+            return work;
+        }));
+    }
+
+    private Consumer<Response> replyTo(Consumer<Response> client) {
         long id = calls++;
         clients.put(id, client);
-        post(_ -> call.accept(replica, response -> {
+        return response -> {
             if (clients.remove(id) == null) {
                 throw new IllegalStateException(machine.name() + " answered a call twice, lastly with " + response);
             }
             client.accept(response);
-        }));
+        };
     }
 
     void drain() {
@@ -209,7 +249,7 @@ final class ReplicaProcess implements Host {
 
     private void turnBy(long micros) {
         long nowMicros = cluster.timeline().nowMicros();
-        long dueMicros = Math.max(micros, nowMicros);
+        long dueMicros = Math.max(Math.max(micros, busyUntilMicros), nowMicros);
         if (dueMicros < nextTurnMicros) {
             nextTurnMicros = dueMicros;
             after(dueMicros - nowMicros, this::turnIfDue);
@@ -225,7 +265,7 @@ final class ReplicaProcess implements Host {
         long costMicros = machine.processor().takeTurn();
         if (inbox.isEmpty()) {
             // With no event to mark its start, the replica sees only that it woke late.
-            replica.overslept(costMicros);
+            replica.workedUnseen(costMicros);
         }
         inTurn = true;
         blamed(() -> {
@@ -233,10 +273,11 @@ final class ReplicaProcess implements Host {
                 inbox.remove().accept(replica);
             }
         });
-        if (costMicros == 0) {
+        long eventsMicros = costMicros + machine.processor().takeWork();
+        if (eventsMicros == 0) {
             endTurn(startMicros);
         } else {
-            after(costMicros, () -> endTurn(startMicros));
+            after(eventsMicros, () -> endTurn(startMicros));
         }
     }
 
@@ -251,9 +292,14 @@ final class ReplicaProcess implements Host {
     private void endTurn(long startMicros) {
         long nowMicros = cluster.timeline().nowMicros();
         blamed(() -> {
-            long sleepMicros = Math.min(replica.turn(), LONGEST_SLEEP_MICROS);
+            long sleepMicros = Math.min(tasked ? replica.turn() : replica.turnAfterBatches(), LONGEST_SLEEP_MICROS);
+            tasked = false;
+            long restMicros = machine.processor().takeWork();
+            // The replica's clock stood still for that part of its turn.
+            replica.workedUnseen(restMicros);
+            busyUntilMicros = nowMicros + restMicros;
             inTurn = false;
-            earliestTurnMicros = startMicros + Math.max(replica.paceMicros(), TURN_MICROS);
+            earliestTurnMicros = startMicros + TURN_MICROS;
             nextTurnMicros = Long.MAX_VALUE;
             turnBy(nowMicros + Math.max(machine.clocks().trueMicros(sleepMicros), TURN_MICROS));
         });

@@ -21,7 +21,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -60,7 +63,10 @@ public final class SimulatedCluster {
     private final Timeline timeline = new Timeline();
     private final Trace trace = new Trace(timeline);
     private final Network network;
-    private final List<Machine> machines = new ArrayList<>();
+
+    /** By node. A restored cluster has none for a group that was removed before its backup. */
+    private final Map<Integer, Machine> machines = new HashMap<>();
+
     private final List<Observer> observers = new ArrayList<>();
     private Topology topology;
     private List<Machine> present = List.of();
@@ -101,11 +107,9 @@ public final class SimulatedCluster {
             var settings = new Settings(
                     topology, node, limits, tokenSecret, newKey(random), heapBytes, heapBytes / HEAP_TO_STORE);
             var machine = new Machine(this, settings, random.split());
-            if (node < machines.size()) {
-                machines.get(node).kill();
-                machines.set(node, machine);
-            } else {
-                machines.add(machine);
+            Machine former = machines.put(node, machine);
+            if (former != null) {
+                former.kill();
             }
             if (settings.hasGroup() && isNewGroup.test(machine.group())) {
                 format(machine);
@@ -160,7 +164,7 @@ public final class SimulatedCluster {
     }
 
     public Machine machine(int node) {
-        return machines.get(node);
+        return Objects.requireNonNull(machines.get(node));
     }
 
     /** Those of the present epoch. */
@@ -207,7 +211,7 @@ public final class SimulatedCluster {
      * {@link Machine#LOST}.
      */
     public void submit(int node, Request request, Consumer<Response> done) {
-        connect(node, (replica, reply) -> replica.submit(request, reply), done);
+        reach(node, (process, reply) -> process.accept(request, reply), done);
     }
 
     /** Begins a deployment without waiting. */
@@ -253,7 +257,11 @@ public final class SimulatedCluster {
 
     /** Runs until a request for a table's rows or changes has its response. */
     public Response export(int node, BiConsumer<Exports, Consumer<Response>> request) {
-        return awaitResponse(done -> connect(node, (replica, reply) -> request.accept(replica.exports(), reply), done));
+        return awaitResponse(done -> submitExport(node, request, done));
+    }
+
+    public void submitExport(int node, BiConsumer<Exports, Consumer<Response>> request, Consumer<Response> done) {
+        connect(node, (replica, reply) -> request.accept(replica.exports(), reply), done);
     }
 
     public void administer(int node, int group, Command command, Consumer<Response> done) {
@@ -291,6 +299,10 @@ public final class SimulatedCluster {
     }
 
     private void connect(int node, BiConsumer<Replica, Consumer<Response>> call, Consumer<Response> done) {
+        reach(node, (process, reply) -> process.accept(call, reply), done);
+    }
+
+    private void reach(int node, BiConsumer<ReplicaProcess, Consumer<Response>> call, Consumer<Response> done) {
         Consumer<Response> client = response -> {
             trace.absorb(
                     node,
@@ -300,7 +312,7 @@ public final class SimulatedCluster {
                     });
             timeline.after(network.latencyMicros(), () -> done.accept(response));
         };
-        timeline.after(network.latencyMicros(), () -> machine(node).connect(call, client));
+        timeline.after(network.latencyMicros(), () -> machine(node).reach(call, client));
     }
 
     private Response awaitResponse(Consumer<Consumer<Response>> send) {

@@ -1,5 +1,6 @@
 package dev.stillframe.simulator;
 
+import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -33,7 +34,7 @@ final class SimulatedWorker implements Worker {
     @Override
     public <T> void submit(Job<T> job, Consumer<T> done) {
         jobs.add(() -> {
-            T result = job.run();
+            T result = Owner.asAnother(job::run);
             return () -> done.accept(result);
         });
         if (jobs.size() == 1) {

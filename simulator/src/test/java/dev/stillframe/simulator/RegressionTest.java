@@ -41,14 +41,14 @@ class RegressionTest {
 
     @Test
     void downtimeThatTheWallClockMissedStillCountsAsStaleness() {
-        start(2, 1, Limits.DEFAULTS);
+        start(2, 3, Limits.DEFAULTS);
         runFor(3 * SECOND);
         update(0, "cell-0", new Argument.Put("a", "new"));
         cluster.machines().forEach(Machine::cutPower);
         runFor(10 * SECOND);
 
-        cluster.machine(0).clocks().misset(-3_600 * SECOND);
-        cluster.machine(0).start();
+        cluster.group(0).forEach(machine -> machine.clocks().misset(-3_600 * SECOND));
+        cluster.group(0).forEach(Machine::start);
         runFor(350 * MILLISECOND);
 
         assertThat(read(0, "cell-0", "a")).isEqualTo("new");
@@ -226,20 +226,20 @@ class RegressionTest {
 
     @Test
     void aRelayedReadOfItsOwnGroupDoesNotRestOnTheOtherGroupsClock() {
-        start(2, 1, Limits.DEFAULTS);
-        cluster.machine(0).cutPower();
+        start(2, 3, Limits.DEFAULTS);
+        cluster.group(0).forEach(Machine::cutPower);
         runFor(100 * MILLISECOND);
-        update(1, "cell-1", new Argument.Put("a", "new"));
-        cluster.machine(1).cutPower();
+        update(3, "cell-1", new Argument.Put("a", "new"));
+        cluster.group(1).forEach(Machine::cutPower);
         runFor(10 * SECOND);
         // The first group resumes from its last stamp, and its clock has passed the update's when the second is back.
-        cluster.machine(0).clocks().misset(-3_600 * SECOND);
-        cluster.machine(0).start();
+        cluster.group(0).forEach(machine -> machine.clocks().misset(-3_600 * SECOND));
+        cluster.group(0).forEach(Machine::start);
         runFor(700 * MILLISECOND);
-        cluster.machine(1).drive().slowBy(50 * MILLISECOND);
-        cluster.machine(1).start();
+        cluster.group(1).forEach(machine -> machine.drive().slowBy(50 * MILLISECOND));
+        cluster.group(1).forEach(Machine::start);
 
-        Response response = cluster.call(1, read("cell-1", null, 5_000, Consistency.FRAME));
+        Response response = cluster.call(3, read("cell-1", null, 5_000, Consistency.FRAME));
 
         assertThat(answer(response).result().path("values").path("a").textValue())
                 .isEqualTo("new");

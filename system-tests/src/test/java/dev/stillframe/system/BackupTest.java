@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,7 @@ class BackupTest {
     private static String summary;
     private static String refusal;
     private static int acknowledged;
+    private static long lateId;
 
     @BeforeAll
     static void backUpWhileMessagesFlow() {
@@ -62,7 +64,15 @@ class BackupTest {
             summary = Cli.run("backup", backup, "--cluster", cluster.folder().path())
                     .output();
             cluster.succeed(0, "update/cell-0/put", "{\"key\": \"late\", \"value\": \"1\"}");
+            lateId = id(cluster);
         }
+    }
+
+    private static long id(TestCluster cluster) {
+        return cluster.succeed(0, "update/cell-0/id", "{}")
+                .body()
+                .path("result")
+                .asLong();
     }
 
     private static void delegate(TestCluster cluster, int count) {
@@ -103,6 +113,42 @@ class BackupTest {
             TestCluster.Result refused = cluster.call(0, WALK, "{}", "Stillframe-Token", keyed.token());
             assertThat(refused.code()).isEqualTo("bad_token");
             assertThat(refused.message()).contains("from before a restore");
+        }
+    }
+
+    @Test
+    void noRestoreGivesAnIdThatTheOldClusterOrAnotherRestoreGave() {
+        List<Long> ids = Stream.of("one", "other")
+                .map(name -> {
+                    Path restored = dir.resolve(name);
+                    Cli.run("restore", backup, "--dir", restored, "--replicas", 1, "--port", FreePorts.find(4))
+                            .output();
+                    try (TestCluster cluster = TestCluster.start(ClusterFolder.open(restored))) {
+                        return id(cluster);
+                    }
+                })
+                .toList();
+
+        assertThat(ids).doesNotHaveDuplicates().allMatch(id -> id > lateId && id < 1L << 53);
+    }
+
+    @Test
+    void noneIsTakenByAClusterFileThatLacksAGroup() throws IOException {
+        var plan = TestCluster.plan(1, 1).withFirstPort(FreePorts.find(4));
+        try (TestCluster cluster = TestCluster.start(plan, dir.resolve("growing"))) {
+            Path folder = cluster.folder().path();
+            Path stale = Files.createDirectory(dir.resolve("stale"));
+            for (String file : List.of("cluster.toml", "admin.key")) {
+                Files.copy(folder.resolve(file), stale.resolve(file));
+            }
+            Cli.run("group", "add", "--wait-s", 0, "--cluster", folder).complaint();
+            cluster.nodes.follow();
+            Cli.run("group", "add", "--cluster", folder).output();
+            Cli.run("move", "cell-0", "g1", "--cluster", folder).output();
+
+            assertThat(Cli.run("backup", dir.resolve("partial"), "--cluster", stale)
+                            .complaint())
+                    .contains("lacks a group");
         }
     }
 

@@ -63,13 +63,22 @@ class GrowthTest {
                     .contains("g3: healthy")
                     .doesNotContain("g2", "does not hear");
             assertThat(Cli.run("node", folder.resolve("g2-r0")).status()).isEqualTo(78);
-            Cli.run("backup", dir.resolve("backup"), "--cluster", folder).output();
+            assertThat(Cli.run("backup", dir.resolve("backup"), "--cluster", folder)
+                            .output())
+                    .contains("Saved 3 groups");
+            Cli.run("messages", "list", "--cluster", folder).output();
+            Cli.run("messages", "retry", "--all", "--cluster", folder).output();
+            try (var admin = new AdminClient(ClusterFolder.open(folder))) {
+                byte[] metrics = admin.send(0, admin.request(0, "/metrics"), TestCluster.PATIENCE)
+                        .body();
+                assertThat(new String(metrics, UTF_8)).containsPattern("(?m)^stillframe_groups\\S* 3(\\.0)?$");
+            }
         } finally {
             dev.destroy();
             dev.onExit().join();
         }
         Path restored = dir.resolve("restored");
-        Cli.run("restore", dir.resolve("backup"), "--dir", restored, "--port", port)
+        Cli.run("restore", dir.resolve("backup"), "--dir", restored, "--groups", 3, "--port", port)
                 .output();
         try (var _ = LocalCluster.start(ClusterFolder.open(restored), TestCluster.OPTIONS)) {
             assertThat(ClusterFolder.open(restored).config().members())
@@ -172,26 +181,57 @@ class GrowthTest {
     }
 
     @Test
-    void ofTwoCopiesOfTheFileOnlyOneBeginsAnEpochThoughTheFirstNodeIsDownForTheOther() throws IOException {
-        var plan = TestCluster.plan(1, 3).withFirstPort(FreePorts.find(16));
+    void ofTwoOperatorsWhoRemoveDifferentGroupsOneIsRefusedAndEndsNothingThoughTheFirstNodeIsDown() throws IOException {
+        try (TestCluster cluster =
+                TestCluster.start(TestCluster.plan(1, 3).withFirstPort(FreePorts.find(18)), dir.resolve("g1"))) {
+            Path first = cluster.folder().path();
+            var adding = CompletableFuture.supplyAsync(() -> Cli.run("group", "add", "--count", 2, "--cluster", first));
+            eventually("the new nodes start", () -> !cluster.nodes.follow().isEmpty());
+            adding.join().output();
+            Path second = Files.createDirectory(dir.resolve("g2"));
+            for (String file : List.of("cluster.toml", "admin.key")) {
+                Files.copy(first.resolve(file), second.resolve(file));
+            }
+            cluster.nodes.kill(0);
+
+            var one = CompletableFuture.supplyAsync(() -> Cli.run("group", "remove", "g1", "--cluster", first));
+            Cli other = Cli.run("group", "remove", "g2", "--cluster", second);
+
+            boolean firstWon = one.join().status() == 0;
+            (firstWon ? one.join() : other).output();
+            assertThat((firstWon ? other : one.join()).complaint()).contains("out of date");
+            assertThat(config(firstWon ? second : first).topology().epoch()).isEqualTo(1);
+            int kept = firstWon ? 2 : 1;
+            eventually("the removed nodes exit", () -> !cluster.nodes.isRunning(firstWon ? 3 : 6));
+            assertThat(List.of(0, 1, 2)).allMatch(replica -> cluster.nodes.isRunning(3 * kept + replica));
+            assertThat(Cli.run("move", "cell-0", "g" + kept, "--cluster", firstWon ? first : second)
+                            .output())
+                    .contains("g" + kept);
+        }
+    }
+
+    @Test
+    void aChangeThatWasAgreedKeepsOutOthersAndCanBeUndoneFromAnotherCopy() throws IOException {
+        var plan = TestCluster.plan(1, 1).withFirstPort(FreePorts.find(4));
         try (TestCluster cluster = TestCluster.start(plan, dir.resolve("cluster"))) {
             Path folder = cluster.folder().path();
-            Path other = ReplaceTest.copy(folder, dir.resolve("other"));
-            cluster.nodes.kill(0);
-            assertThat(Cli.run("reader", "remove", "g0-r1", "--wait-s", 1, "--cluster", folder)
-                            .complaint())
-                    .contains("takes each change first: g0-r0");
-            assertThat(Cli.run("group", "add", "--wait-s", 0, "--cluster", other)
-                            .complaint())
-                    .contains("g1-r0");
-            assertThat(cluster.admin().status(1).epoch()).isZero();
+            Path lost = ReplaceTest.copy(folder, dir.resolve("lost"));
+            String before = Files.readString(lost.resolve("cluster.toml"));
+            Cli.run("group", "add", "--wait-s", 0, "--cluster", lost).complaint();
 
-            cluster.nodes.start(0);
-            Cli.run("reader", "remove", "g0-r1", "--cluster", folder).output();
+            // As if it had been killed between the agreement and the file.
+            Files.writeString(lost.resolve("cluster.toml"), before);
+            assertThat(Cli.run("group", "add", "--wait-s", 0, "--cluster", lost).complaint())
+                    .contains("new nodes to start: g1-r0");
 
-            assertThat(Cli.run("group", "remove", "g1", "--cluster", other).complaint())
-                    .contains("disagree");
-            assertThat(cluster.admin().status()).extracting(NodeStatus::epoch).containsOnly(1L);
+            assertThat(Cli.run("reader", "add", "--cluster", folder).complaint())
+                    .contains("agreed on `stillframe group add`");
+            assertThat(folder.resolve("cluster.toml")).hasContent(before);
+            assertThat(folder.resolve("reader-0")).doesNotExist();
+
+            assertThat(Cli.run("group", "add", "--cluster", folder).complaint()).contains("undo it from here");
+            Cli.run("group", "remove", "g1", "--cluster", folder).output();
+            assertThat(cluster.admin().status(0).epoch()).isEqualTo(2);
         }
     }
 

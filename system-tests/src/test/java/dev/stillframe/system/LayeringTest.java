@@ -82,6 +82,24 @@ class LayeringTest {
                 .check(PRODUCT);
     }
 
+    /** The bound counts removed groups too. These size arrays by it, give out numbers, or keep the gaps in a file. */
+    @Test
+    void outsideTheCoreFewAskForTheBoundOnGroupNumbers() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(
+                        "dev.stillframe.core..", "dev.stillframe.simulator..", "dev.stillframe.testkit..")
+                .and()
+                .haveNameNotMatching(
+                        ".*\\.(bench\\.(log\\.Logs|run\\.Job|watch\\.Agreement)|drill\\.Load|verifier\\.SavedAnswer"
+                                + "|cluster\\.(Backup|BackupRun|ClusterConfig|ClusterPlan|Epochs|Growth))")
+                .should()
+                .accessTargetWhere(describe(
+                        "is Topology.groupBound, where groupCount or groupNumbers is likely meant",
+                        (JavaAccess<?> access) -> access.getName().equals("groupBound")))
+                .check(PRODUCT);
+    }
+
     @Test
     void theCoreHasNoSocketsFilesOrThreads() {
         noClasses()
@@ -91,6 +109,8 @@ class LayeringTest {
                 .doNotHaveSimpleName("ApplicationJar") // Packs a jar for tests and the simulator. No replica calls it.
                 .and()
                 .haveNameNotMatching(".*\\.sandbox\\.(Meter|ServiceThread)") // Hosts make and start those threads.
+                .and()
+                .doNotHaveSimpleName("Owner") // Only asks which thread is calling.
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching("(io\\.netty|java\\.net|java\\.nio\\.(file|channels))\\..*(?<!Exception)"

@@ -59,6 +59,13 @@ class ObservabilityTest {
     }
 
     @Test
+    void aCallerWithNoKeyGetsNeitherAProofNorATrace() {
+        for (String header : List.of("Stillframe-Proof", "Stillframe-Trace")) {
+            assertThat(cluster.call(0, WALK, TWO_HOPS, header, "true").code()).isEqualTo("unauthorized");
+        }
+    }
+
+    @Test
     void theCallCommandAsksWithAKeyThatMay() {
         assertThat(Cli.run(
                                 "call",

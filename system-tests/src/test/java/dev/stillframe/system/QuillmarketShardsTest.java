@@ -18,6 +18,8 @@ class QuillmarketShardsTest {
 
         assertThat(program.usesOfShardNumbers(jar, Objects.requireNonNull(program.service("pricing"))))
                 .isEmpty();
+        assertThat(Objects.requireNonNull(program.service("pricing")).tables())
+                .allMatch(table -> table.owner() != null);
         assertThat(program.usesOfShardNumbers(jar, Objects.requireNonNull(program.service("catalog"))))
                 .anyMatch(use -> use.startsWith("askShard at") && use.contains("Storefront"));
     }

@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * commit that it is named after, with the {@code record} script there, and is never written again. Its keys guard nothing.
  */
 @ParameterizedClass
-@ValueSource(strings = {"e6bc0b3", "798790a"})
+@ValueSource(strings = {"e6bc0b3", "798790a", "80882e4"})
 class ReleasedFormatsTest {
     private static final ObjectMapper JSON = new ObjectMapper();
 

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +79,40 @@ class ReplaceTest {
                 hosts.path().resolve(ClusterFile.NAME),
                 StandardCopyOption.REPLACE_EXISTING);
         assertThat(Cli.run("node", hosts.node(LOST).path()).complaint()).contains("this folder is generation 0");
+    }
+
+    @Test
+    void ofTwoReplacementsAtOnceOneIsRefusedAndSplitsNothing() throws IOException {
+        int port = FreePorts.find(8);
+        try (TestCluster cluster = TestCluster.start(ClusterPlan.loopback(1, 3, port), dir.resolve("hosts"))) {
+            cluster.nodes.kill(LOST);
+            List<Path> desks = List.of(dir.resolve("one"), dir.resolve("other"));
+            for (Path desk : desks) {
+                copy(cluster.folder().path(), desk);
+            }
+
+            List<Cli> runs = desks.stream()
+                    .map(desk -> CompletableFuture.supplyAsync(
+                            () -> Cli.run("replace", "g0-r1", "--host", "127.0.0.1", "--force", "--cluster", desk)))
+                    .toList()
+                    .stream()
+                    .map(CompletableFuture::join)
+                    .toList();
+
+            int winner = runs.getFirst().status() == 0 ? 0 : 1;
+            assertThat(runs.get(1 - winner).complaint()).contains("nothing was changed", "out of date");
+            assertThat(ClusterFolder.open(desks.get(1 - winner))
+                            .config()
+                            .member(LOST)
+                            .generation())
+                    .isZero();
+            try (var newHost = new LocalCluster(ClusterFolder.open(desks.get(winner)), TestCluster.OPTIONS)) {
+                newHost.start(LOST);
+                newHost.awaitReady(TestCluster.PATIENCE);
+                cluster.nodes.kill(0);
+                cluster.succeed(2, PUT, "{\"key\": \"a\", \"value\": \"1\"}");
+            }
+        }
     }
 
     private Path proofSignedByTheLostNode(TestCluster cluster) throws IOException {

@@ -1,15 +1,19 @@
 package dev.stillframe.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.client.StillframeClient;
 import dev.stillframe.core.app.TestJars;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,18 +25,23 @@ class ReshardedServiceTest {
             @Application(name = "club", services = {Points.class, Search.class}) class Club {}
             record Entry(@ShardKey String user, String word) {}
             @Service(name = "points", shards = 2) class Points {
-                static final Table<String, Integer> POINTS = Table.of("points", String.class, Integer.class);
-                static final Table<String, Boolean> BANNED = Table.of("banned", String.class, Boolean.class);
+                static final Table<String, Integer> POINTS = Table.of("points", String.class, Integer.class).shardedByKey();
+                static final Table<String, Boolean> BANNED = Table.of("banned", String.class, Boolean.class).shardedByKey();
                 @Exposed public static int add(Update cx, @ShardKey String user) {
                     int points = cx.get(POINTS, user).orElse(0) + 1;
                     cx.put(POINTS, user, points);
                     return points;
                 }
+                @Exposed public static void load(Update cx, List<Entry> entries) {
+                    entries.forEach(entry -> cx.put(POINTS, entry.user(), cx.get(POINTS, entry.user()).orElse(0) + 1));
+                }
+                public static int of(Read cx, @ShardKey String user) { return cx.get(POINTS, user).orElse(0); }
                 @Exposed public static void ban(Update cx, @ShardKey String user) { cx.put(BANNED, user, true); }
                 @Exposed public static boolean banned(Read cx, @ShardKey String user) { return cx.get(BANNED, user).isPresent(); }
             }
             @Service(name = "search", shards = 2) class Search {
                 static final Table<String, Integer> WORDS = Table.of("words", String.class, Integer.class);
+                @Exposed public static List<Integer> points(Read cx, List<String> users) { return cx.askEach(Points::of, users).get(); }
                 @Exposed public static void count(Update cx, Entry entry) { cx.put(WORDS, entry.word(), 1); }
             }
             """;
@@ -52,14 +61,10 @@ class ReshardedServiceTest {
                             cluster.succeed(0, "update/search/count", "{\"user\":\"u" + user + "\",\"word\":\"w\"}"));
 
             assertThat(reshard(cluster, "search", 4).complaint())
-                    .contains("search.words: no part of its rows picks the shard");
+                    .contains("nothing says whose the rows of search.words are", ".shardedByKey()");
             assertThat(reshard(cluster, "nothing", 4).complaint()).contains("no service named nothing");
             assertThat(reshard(cluster, "points", 0).complaint()).contains("number of shards");
-            assertThat(reshard(cluster, "points", 3).complaint())
-                    .contains("points.banned: has too few rows", "--key banned=key");
-
-            assertThat(reshard(cluster, "points", 3, "--key", "banned=key").output())
-                    .contains("points has 3 shards");
+            assertThat(reshard(cluster, "points", 3).output()).contains("points has 3 shards");
             assertThat(reshard(cluster, "points", 3).output()).contains("points has 3 shards");
             List.of(0, 1).forEach(cluster.nodes::kill);
             List.of(0, 1).forEach(cluster.nodes::start);
@@ -85,6 +90,36 @@ class ReshardedServiceTest {
             assertThat(Cli.run("verify", proof, "--cluster", cluster.folder().path(), "--app", jar)
                             .output())
                     .startsWith("verified");
+        }
+    }
+
+    @Test
+    void aBulkLoadStoresEachRowOnceWhileTheServiceIsSplitAndMerged() throws IOException {
+        Path jar = Files.write(dir.resolve("club.jar"), TestJars.compile(SOURCE));
+        try (TestCluster cluster = TestCluster.start(TestCluster.plan(2, 1), dir.resolve("cluster"));
+                StillframeClient client = StillframeClient.builder(cluster.folder()
+                                .config()
+                                .url(cluster.folder().config().members().getFirst())
+                                .toString())
+                        .build()) {
+            cluster.admin().deploy(jar, 1);
+            var resharded = CompletableFuture.supplyAsync(
+                    () -> reshard(cluster, "points", 3).output());
+            Stream<Map<String, String>> rows = IntStream.iterate(
+                            0, row -> row < 20_000 || !resharded.isDone(), row -> row + 1)
+                    .mapToObj(row -> Map.of("user", "user " + row % 5_000));
+
+            long loaded = client.load("points", "load", rows);
+
+            assertThat(resharded.join()).contains("points has 3 shards");
+            List<String> users =
+                    IntStream.range(0, 5_000).mapToObj(user -> "user " + user).toList();
+            assertThat(client.read("search-0", "points", users, long[].class).result())
+                    .containsExactly(LongStream.range(0, 5_000)
+                            .map(user -> Math.ceilDiv(loaded - user, 5_000))
+                            .toArray());
+            assertThatThrownBy(() -> client.load("points", "load", List.of(Map.of("word", "w"))))
+                    .hasMessageContaining("a row lacks its shard key, user");
         }
     }
 

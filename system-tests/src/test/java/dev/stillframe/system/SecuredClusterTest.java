@@ -168,6 +168,72 @@ class SecuredClusterTest {
                 .doesNotContain("/v1/read/api-2/get");
     }
 
+    /** Java takes a bare end of stream for a clean one, so this counts the bytes that come after the reply. */
+    @Test
+    void theLastReplyIsFollowedByCloseNotify() throws IOException {
+        Member node = cluster.folder().config().member(0);
+        try (var plain = new Socket(node.host(), node.httpPort());
+                Socket secured = cluster.folder()
+                        .sslContext()
+                        .getSocketFactory()
+                        .createSocket(plain, node.host(), node.httpPort(), false)) {
+            secured.getOutputStream()
+                    .write("GET /v1/health HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            byte[] reply = new byte[4096];
+            int length = secured.getInputStream().read(reply);
+
+            assertThat(new String(reply, 0, length, StandardCharsets.UTF_8))
+                    .startsWith("HTTP/1.1 200")
+                    .endsWith("}");
+            // A record's header, an alert, its type and a tag.
+            assertThat(plain.getInputStream().readAllBytes()).hasSize(5 + 2 + 1 + 16);
+        }
+    }
+
+    @Test
+    void noRouteNamesAServiceToAKeyThatMayNotCallIt() throws IOException {
+        cluster.admin().deploy(TestJars.compile("""
+                @Application(name = "clinic", services = {Desk.class, Biopsy.class}) class Clinic {}
+                @Service(name = "desk") class Desk { @Exposed public static int get(Read cx) { return 1; } }
+                @Service(name = "biopsy") class Biopsy {
+                    @Exposed public static int get(Read cx) { return 2; }
+                    @Exposed public static void put(Update cx) { throw new Rejected("no"); }
+                }
+                """), 1);
+        List<String> services = List.of("desk", "cell-0");
+        String key = ClientKeys.add(
+                ClusterFolder.open(cluster.folder().path()), "desk", false, false, false, services, true);
+        String[] desk = {"Authorization", "Bearer " + key};
+
+        for (int node = 0; node < 3; node++) {
+            cluster.succeed(node, "read/desk/get", "{}", desk);
+            cluster.succeed(node, "read/biopsy/get", "{}");
+            assertThat(cluster.call(node, "update/biopsy/put", "{}").code()).isEqualTo("rejected");
+
+            // Only a leader has figures for each shard.
+            boolean leads = cluster.admin().status(node).isLeader();
+            assertThat(cluster.get(node, "/metrics").body()).asString().contains("biopsy", leads ? "cell-1" : "cell");
+            assertThat(cluster.get(node, "/metrics", desk).body())
+                    .asString()
+                    .contains("desk", leads ? "cell-0" : "stillframe_ready");
+            for (String path : List.of(
+                    "/metrics",
+                    "/v1/openapi.json",
+                    "/v1/nodes",
+                    "/v1/ready",
+                    "/v1/survey",
+                    "/v1/admin/status",
+                    "/v1/tables/desk/none/rows",
+                    "/v1/tables/cell-0/values/rows",
+                    "/v1/tables/cell-0/values/changes")) {
+                assertThat(cluster.get(node, path, desk).body())
+                        .asString()
+                        .as(path)
+                        .doesNotContain("biopsy", "cell-1");
+            }
+        }
+    }
+
     @Test
     void aKeySentInTheClearGetsNoAnswerAndIsNotLogged() throws IOException {
         Member node = cluster.folder().config().member(0);

@@ -3,14 +3,17 @@ package dev.stillframe.system;
 import static dev.stillframe.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +42,13 @@ class StalledUpdatesTest {
                 public static void handle(Update cx, int n) { cx.put(DONE, -n, %1$s); }
 
                 @Exposed public static int checked(Update cx, Checked checked) { return checked.n(); }
+
+                @Exposed public static int bulk(Update cx, int n) {
+                    long sum = 1;
+                    for (int i = 0; i < n; i++) { sum = sum * 31 %% 1_000_003 + i; }
+                    cx.put(DONE, 0, (int) sum);
+                    return n;
+                }
 
                 @Exposed public static int done(Read cx, int key) { return cx.get(DONE, key).orElse(0); }
 
@@ -84,7 +94,27 @@ class StalledUpdatesTest {
     }
 
     @Test
-    void anUpdateThatWasRunningWhenItsLeaderEndedIsNotHandedToTheNext() throws IOException {
+    void aLeaderThatRunsQuickJobsItselfOutlivesAStalledOneAndHandsOverFromAStalledDisk() throws IOException {
+        try (var cluster = TestCluster.start(TestCluster.plan(1, 3).withLimits(LIMITS), dir)) {
+            cluster.admin().deploy(jar(LOWER), 1);
+            IntStream.range(0, 300).forEach(_ -> lasting(cluster, 0, "update/shop/lower", "3"));
+            int leader = leaderOf(cluster);
+            long elections = count(cluster, "elections_won", -1);
+
+            assertThat(lasting(cluster, leader, "update/shop/lower", SLOW).code())
+                    .isEqualTo("over_budget");
+            IntStream.range(0, 30).forEach(_ -> cluster.succeed(leader, "update/shop/lower", "3"));
+            assertThat(count(cluster, "elections_won", -1)).isEqualTo(elections);
+
+            cluster.admin().inject(leader, Faults.of(new Faults.DiskFaults(600_000, false, false)));
+            cluster.succeed(leader, "update/shop/lower", "4");
+            eventually("another leads", () -> leaderOf(cluster) != leader);
+            cluster.succeed(leader, "update/shop/lower", "5");
+        }
+    }
+
+    @Test
+    void anUpdateThatWasRunningWhenItsLeaderWasKilledIsRunByTheNext() throws IOException {
         try (var cluster =
                 TestCluster.start(TestCluster.plan(1, 3).withLimits(LIMITS.with(Limit.UPDATE_CPU_MS, 60_000)), dir)) {
             cluster.admin().deploy(jar(LOWER), 1);
@@ -92,7 +122,7 @@ class StalledUpdatesTest {
             int leader = leaderOf(cluster);
             int door = (leader + 2) % 3;
             var answer = CompletableFuture.supplyAsync(
-                    () -> lasting(cluster, door, "update/shop/lower", SLOW), Thread::startVirtualThread);
+                    () -> lasting(cluster, door, "update/shop/bulk", "100000000"), Thread::startVirtualThread);
             eventually(
                     "the others hear of the long run",
                     () -> cluster.admin().status().stream()
@@ -105,7 +135,7 @@ class StalledUpdatesTest {
 
             cluster.nodes.kill(leader);
 
-            assertThat(answer.join().message()).contains("when its node fell silent");
+            assertThat(answer.join().body().path("result").asInt()).isEqualTo(100_000_000);
             cluster.succeed(door, "update/shop/lower", "4");
         }
     }
@@ -129,13 +159,13 @@ class StalledUpdatesTest {
     }
 
     private static int leaderOf(TestCluster cluster) {
-        eventually("there is a leader", () -> cluster.admin().status().stream().anyMatch(NodeStatus::isLeader));
-        return cluster.admin().status().stream()
-                .filter(NodeStatus::isLeader)
-                .findAny()
-                .orElseThrow()
-                .member()
-                .node();
+        List<NodeStatus> leaders = new ArrayList<>();
+        eventually(
+                "there is a leader",
+                () -> leaders.addAll(cluster.admin().status().stream()
+                        .filter(NodeStatus::isLeader)
+                        .toList()));
+        return leaders.getFirst().member().node();
     }
 
     private static long count(TestCluster cluster, String counter, int except) {

@@ -3,6 +3,7 @@ package dev.stillframe.system;
 import static dev.stillframe.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +85,37 @@ class StuckReadsTest {
 
             cluster.succeed(0, "update/front/ask", "2");
             assertThat(log(cluster)).containsOnlyOnce("gave up on the thread");
+        }
+    }
+
+    @Test
+    void thoseThatComeThroughAVoterCannotTakeEveryThreadOfAReader(@TempDir Path dir) throws IOException {
+        var plan = TestCluster.plan(1, 1)
+                .withReaders(1)
+                .withFirstPort(FreePorts.find(4))
+                .withLimits(Limits.DEFAULTS.with(Limit.STEPS, Integer.MAX_VALUE));
+        try (var cluster = TestCluster.start(plan, dir)) {
+            cluster.admin().deploy(TestJars.service("""
+                    @Exposed public static int lower(Read cx, int size) { return "Σ".repeat(size).toLowerCase().length(); }
+                    """), 1);
+            cluster.succeed(0, "read/shop/lower", "1");
+
+            var messages = new ArrayList<String>();
+            for (int size = 32_000; size < 32_012; size++) {
+                messages.add(cluster.call(0, "read/shop/lower", "" + size, "Stillframe-Deadline-Ms", "500")
+                        .message());
+                assertThat(cluster.admin()
+                                .status()
+                                .get(1)
+                                .json()
+                                .at("/gauges/slow_reads")
+                                .asInt())
+                        .isLessThanOrEqualTo(3);
+            }
+
+            assertThat(messages).anyMatch(message -> message.contains("3 other calls of shop.lower are stuck"));
+            cluster.succeed(0, "read/cell-0/walk", "{\"keys\": [\"a\"]}");
+            assertThat(log(cluster)).doesNotContain("gave up on the thread");
         }
     }
 

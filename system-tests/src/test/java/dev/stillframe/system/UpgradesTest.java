@@ -43,7 +43,7 @@ class UpgradesTest {
         assertThatThrownBy(() -> deploy(returning)).hasMessageContainingAll("tiers.users", "GOLD");
         assertThat(call("read/tiers/get", "\"ann\"")).contains("ann");
 
-        call("update/tiers/put", "{\"name\": \"ann\"}");
+        call("update/tiers/renew", "{\"name\": \"ann\"}");
         deploy(returning);
         assertThat(call("read/tiers/get", "\"ann\"")).contains("\"tier\":null");
     }
@@ -121,6 +121,7 @@ class UpgradesTest {
                     %s
                     static final Table<String, User> USERS = Table.of("users", String.class, User.class);
                     @Exposed public static void put(Update cx, User user) { cx.put(USERS, user.name(), user); }
+                    @Exposed public static void renew(Update cx, User user) { cx.delete(USERS, user.name()); put(cx, user); }
                     @Exposed public static Optional<User> get(Read cx, String name) { return cx.get(USERS, name); }
                 }
                 """.formatted(name, types));

@@ -45,10 +45,15 @@ class WrongClockTest {
         }
     }
 
-    /** A group takes the time for which it was down from the wall clock in its last block. */
+    /** A group takes the time for which it was down from the time of day in its last block. */
     private static void restartAnHourAhead(TwoGroups cluster) {
         G0.forEach(node -> cluster.nodes.admin().inject(node, Faults.dropping(List.of("g1-r0", "g1-r1", "g1-r2"))));
         G1.forEach(node -> cluster.nodes.admin().inject(node, Faults.ofWallClock(-HOUR_MS)));
+        TestCluster.eventually(
+                "its time follows its clocks",
+                () -> G1.stream()
+                        .map(node -> cluster.nodes.admin().status(node).json().at("/gauges/time_ms"))
+                        .anyMatch(time -> time.isNumber() && time.asLong() < System.currentTimeMillis() - HOUR_MS / 2));
         cluster.update(3, "cell-1", new Argument.Put("b", "before"));
         G1.forEach(cluster.nodes::kill);
         G1.forEach(cluster.nodes::start);

@@ -45,7 +45,7 @@ public final class TestCluster extends TestClient {
     private TestCluster(SimulatedCluster cluster, long seed) {
         super(new Simulation(cluster, seed), new Session(Request.ANONYMOUS, true), null);
         this.cluster = cluster;
-        this.groups = IntStream.range(0, cluster.topology().groups())
+        this.groups = IntStream.range(0, cluster.topology().groupBound())
                 .mapToObj(group -> new TestGroup(cluster, group))
                 .toList();
         cluster.logServicesTo(transcript);
@@ -185,7 +185,7 @@ public final class TestCluster extends TestClient {
         }
 
         public Builder replicas(int count) {
-            topology = new Topology(topology.groups(), positive(count));
+            topology = new Topology(topology.groupBound(), positive(count));
             return this;
         }
 

@@ -1,8 +1,10 @@
 package dev.stillframe.verifier;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.state.ProvenRows;
 import dev.stillframe.core.reads.proof.Evidence;
 import dev.stillframe.core.reads.proof.Signature;
@@ -11,8 +13,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Rows that a majority of a group has certified, at the height that a frame has in that group. */
-record ProvenGroup(long height, ProvenRows rows) {
+/**
+ * Rows that a majority of a group has certified, at the height that a frame has in that group.
+ *
+ * @param maySkew false before cluster version 3, when no group had a {@link Skew} and no proof showed that
+ */
+record ProvenGroup(long height, ProvenRows rows, boolean maySkew) {
     static ProvenGroup of(Evidence evidence, byte[] cluster, long frame, PublicKeys keys) throws InvalidProof {
         String group = Topology.groupName(evidence.group());
         List<Header> headers = evidence.excerpt().headers();
@@ -23,7 +29,10 @@ record ProvenGroup(long height, ProvenRows rows) {
             if (!Arrays.equals(rows.rootHash(), headers.getFirst().root())) {
                 throw new InvalidProof("the rows of " + group + " are not those of its certified state");
             }
-            return new ProvenGroup(headers.getFirst().height(), rows);
+            return new ProvenGroup(
+                    headers.getFirst().height(),
+                    rows,
+                    headers.getFirst().regime().version() >= Version.THIRD);
         } catch (MalformedException e) {
             throw new InvalidProof("the rows of " + group + " are malformed: " + e.getMessage());
         }

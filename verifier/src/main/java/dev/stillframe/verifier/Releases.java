@@ -42,7 +42,7 @@ final class Releases {
         Placement placement = loaded.get(release);
         if (placement == null) {
             try {
-                placement = new Placement(release, Program.load(jar, release.spread()), groups);
+                placement = new Placement(release, Program.loadAccepted(jar, release.spread()), groups);
             } catch (InvalidApplication e) {
                 throw new InvalidProof(release.application() + " cannot be loaded: " + e.getMessage());
             }

@@ -9,6 +9,7 @@ import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.group.state.Entry;
@@ -21,6 +22,7 @@ import dev.stillframe.core.reads.chain.Footprint;
 import dev.stillframe.core.reads.chain.GroupState;
 import dev.stillframe.core.reads.chain.Lookup;
 import dev.stillframe.core.reads.chain.Question;
+import dev.stillframe.core.reads.chain.ScannedRows;
 import dev.stillframe.core.reads.chain.Source;
 import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.reads.chain.Trail;
@@ -116,15 +118,24 @@ final class Rerun implements Source {
 
     @Override
     public @Nullable Decoder find(int group, byte[] key, int length, long frame) {
+        byte[] wanted = Arrays.copyOf(key, length);
+        ProvenGroup shown = groups.get(group);
+        if (shown != null && !shown.maySkew() && Arrays.equals(wanted, Skew.key())) {
+            return NO_ROW;
+        }
         return proven(group, rows -> {
-            byte[] value = rows.get(Arrays.copyOf(key, length));
+            byte[] value = rows.get(wanted);
             return value == null ? NO_ROW : new Decoder(value);
         });
     }
 
     @Override
-    public @Nullable List<Entry> scan(int group, Range range, long frame, long maxBytes) {
-        return proven(group, rows -> range.scan(rows, maxBytes));
+    public boolean scan(int group, Range range, long frame, long maxBytes, ScannedRows into) {
+        List<Entry> found = proven(group, rows -> range.scan(rows, maxBytes));
+        if (found != null) {
+            into.set(found);
+        }
+        return found != null;
     }
 
     /** What the proof lacks is left unanswered. An exception would reach the service's code, which could catch it. */

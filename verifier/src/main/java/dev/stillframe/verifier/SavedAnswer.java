@@ -98,7 +98,7 @@ record SavedAnswer(
                     signature.get("signature").bytes()));
         }
         return new Evidence(
-                evidence.get("group").named(topology.groups(), Topology::groupName, "a group of this cluster"),
+                evidence.get("group").named(topology.groupBound(), Topology::groupName, "a group of this cluster"),
                 new Excerpt(headers, evidence.get("rows").bytes()),
                 certificate);
     }

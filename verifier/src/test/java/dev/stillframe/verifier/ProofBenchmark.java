@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,11 +33,13 @@ final class ProofBenchmark {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Map<String, List<Double>> samples = new LinkedHashMap<>();
     private final URI page;
+    private final String adminKey;
     private final Verifier verifier;
 
     private ProofBenchmark(Path clusterFile, Path jar) throws IOException {
         ClusterConfig cluster = ClusterFile.read(clusterFile);
         page = cluster.url(cluster.member(0)).resolve("/v1/read/storefront/product");
+        adminKey = Files.readString(clusterFile.resolveSibling("admin.key")).strip();
         verifier = Verifier.of(clusterFile, List.of(jar));
     }
 
@@ -69,6 +72,7 @@ final class ProofBenchmark {
 
     private byte[] fetch(int product, boolean proof) throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(page)
+                .header("Authorization", "Bearer " + adminKey)
                 .header("Stillframe-Proof", Boolean.toString(proof))
                 .header("Stillframe-Deadline-Ms", "5000")
                 .POST(HttpRequest.BodyPublishers.ofString(

@@ -185,6 +185,16 @@ class ProvingTest {
     }
 
     @Test
+    void aTimeThatHasBeenCorrectedIsProved() throws InvalidProof {
+        cluster.machines().forEach(machine -> machine.clocks().misset(-86_400_000_000L));
+        cluster.timeline().runFor(2_000_000);
+
+        assertThat(verifier.verify(bytes(shop.prove(4, "front", "time", "null")))
+                        .result())
+                .contains("2029-12-31T");
+    }
+
+    @Test
     void lostAndRepeatedMessagesCostTimeOnly() throws InvalidProof {
         cluster.network().add(new LinkFault(Set.of(0), cluster.nodes(node -> node >= 3), true, 0.1, 0.3, 0, 5_000));
         for (int i = 0; i < 20; i++) {

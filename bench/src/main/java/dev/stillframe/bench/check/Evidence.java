@@ -1,6 +1,7 @@
 package dev.stillframe.bench.check;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What the cluster has to show for a run. */
@@ -17,6 +18,6 @@ public interface Evidence {
     /** The stamp of each height that some replica of the group reported as certified. */
     Map<Long, Long> reportedStamps(int group);
 
-    /** An order as the storefront has it now. */
-    String order(int user, int number);
+    /** An order as the storefront has it now, unless it cannot be read, for which the run fails in another way. */
+    Optional<String> order(int user, int number);
 }

@@ -8,6 +8,7 @@ import dev.stillframe.bench.model.Replay;
 import dev.stillframe.bench.model.Wrong;
 import dev.stillframe.bench.tally.Findings;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -46,9 +47,9 @@ record OrderCheck(Market market, History history, UpdateCheck updates, Findings 
     }
 
     private static void requireStored(Order order, Evidence evidence) {
-        String stored = evidence.order(order.user(), order.number());
-        if (!order.isPending() && !stored.equals(order.json())) {
-            throw new Wrong(Flaw.WRONG_ORDER, "the storefront has " + stored);
+        Optional<String> stored = evidence.order(order.user(), order.number());
+        if (!order.isPending() && stored.isPresent() && !stored.get().equals(order.json())) {
+            throw new Wrong(Flaw.WRONG_ORDER, "the storefront has " + stored.get());
         }
     }
 

@@ -9,7 +9,7 @@ import dev.stillframe.core.base.cluster.Topology;
 record Shelter(Topology topology) {
     /** Groups take turns, which gives each the most time to recover. */
     int groupOf(int faultNumber) {
-        return faultNumber % Math.max(1, topology.groups() - 1);
+        return topology.groupNumbers().get(faultNumber % Math.max(1, topology.groupCount() - 1));
     }
 
     /** Whether this is its group's sheltered follower, the replica before the preferred leader, or the last reader. */

@@ -16,12 +16,27 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 
-/** Makes the calls that come before and after the load. Unlike the generator, it retries, at each node in turn. */
-public record Caller(AdminClient admin, List<Member> nodes) {
+/** Makes the calls that come before and after the load. Unlike the generator, it retries, at each node in turn, and stays with one that answers. */
+public final class Caller {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration PATIENCE = Duration.ofSeconds(90);
+    private static final Duration USUAL_PATIENCE = Duration.ofSeconds(90);
     private static final Duration PAUSE = Duration.ofMillis(200);
+
+    private final AdminClient admin;
+    private final List<Member> nodes;
+    private final Duration patience;
+    private volatile int answering;
+
+    public Caller(AdminClient admin, List<Member> nodes) {
+        this(admin, nodes, USUAL_PATIENCE);
+    }
+
+    public Caller(AdminClient admin, List<Member> nodes, Duration patience) {
+        this.admin = admin;
+        this.nodes = nodes;
+        this.patience = patience;
+    }
 
     /** The body of a fresh read: its result, or an error that trying again would not cure. */
     public JsonNode read(String serviceAndMethod, String argument) {
@@ -59,8 +74,8 @@ public record Caller(AdminClient admin, List<Member> nodes) {
     private JsonNode send(String path, UnaryOperator<HttpRequest.Builder> filling) {
         String problem = "";
         long start = System.nanoTime();
-        for (int tries = 0;
-                System.nanoTime() - start < PATIENCE.toNanos()
+        for (int tries = answering;
+                System.nanoTime() - start < patience.toNanos()
                         && !Thread.currentThread().isInterrupted();
                 tries++) {
             int node = nodes.get(tries % nodes.size()).node();
@@ -68,6 +83,7 @@ public record Caller(AdminClient admin, List<Member> nodes) {
             try {
                 JsonNode body = JSON.readTree(admin.send(node, request, TIMEOUT).body());
                 if (!new Reply.Failure(body.at("/error/code").asText(), "").isPassing()) {
+                    answering = tries % nodes.size();
                     return body;
                 }
                 problem = body.path("error").toString();
@@ -76,6 +92,6 @@ public record Caller(AdminClient admin, List<Member> nodes) {
             }
             LockSupport.parkNanos(PAUSE.toNanos());
         }
-        throw new ClusterException("%s has failed for %d s: %s".formatted(path, PATIENCE.toSeconds(), problem));
+        throw new ClusterException("%s has failed for %d s: %s".formatted(path, patience.toSeconds(), problem));
     }
 }

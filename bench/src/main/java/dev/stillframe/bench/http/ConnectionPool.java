@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One event loop's pool of connections to one server. The pool grows a step ahead of the demand. */
 final class ConnectionPool {
-    /** Opening costs both ends far more than a request, so a stall must not set off a storm of it. */
-    private static final int MAX_OPENING = 8;
-
     private static final int MAX_WAITING = 4096;
     private static final int FIRST_CONNECTIONS = 4;
 
@@ -25,8 +22,10 @@ final class ConnectionPool {
     private final Standing standing;
     private final Set<Connection> busy = new HashSet<>();
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
-    private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
+    private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private int opening;
+
+    private record Waiting(Exchange exchange, long since) {}
 
     ConnectionPool(Fleet fleet, URI url, String headers, Standing standing) {
         this.fleet = fleet;
@@ -51,7 +50,7 @@ final class ConnectionPool {
         standing.asked(exchange, now);
         Connection connection = idle.pollLast();
         if (connection == null) {
-            waiting.add(exchange);
+            waiting.add(new Waiting(exchange, now));
         } else {
             busy.add(connection);
             connection.send(exchange, commonHeaders, now);
@@ -63,6 +62,7 @@ final class ConnectionPool {
 
     /** Gives up on overdue exchanges, and probes a shunned node. */
     void sweep(long now) {
+        expire(now);
         busy.stream().filter(connection -> connection.isOverdue(now)).toList().forEach(Connection::close);
         if (standing.takeProbeTurn(now)) {
             send(new Probe(standing), now);
@@ -87,12 +87,14 @@ final class ConnectionPool {
     }
 
     void freed(Connection connection) {
-        Exchange next = waiting.poll();
+        long now = System.nanoTime();
+        expire(now);
+        Waiting next = waiting.poll();
         if (next == null) {
             busy.remove(connection);
             idle.addLast(connection);
         } else {
-            connection.send(next, commonHeaders, System.nanoTime());
+            connection.send(next.exchange(), commonHeaders, now);
         }
     }
 
@@ -124,7 +126,7 @@ final class ConnectionPool {
     }
 
     private void open() {
-        if (opening < MAX_OPENING && size() < fleet.connectionsTo(this) && !fleet.isClosed()) {
+        if (opening < fleet.openingsPerNode() && size() < fleet.connectionsTo(this) && !fleet.isClosed()) {
             Connection connection = new Connection(this, fleet.isSecure());
             busy.add(connection);
             opening++;
@@ -132,9 +134,18 @@ final class ConnectionPool {
         }
     }
 
+    /** The node never saw these, so it is judged only by those that it did see. */
+    private void expire(long now) {
+        while (!waiting.isEmpty() && now - waiting.element().since() > Exchange.UNSENT_NANOS) {
+            Exchange unsent = waiting.remove().exchange();
+            standing.withdrawn(unsent);
+            unsent.lost(now);
+        }
+    }
+
     private void loseWaiting() {
-        for (Exchange exchange = waiting.poll(); exchange != null; exchange = waiting.poll()) {
-            lose(exchange);
+        for (Waiting next = waiting.poll(); next != null; next = waiting.poll()) {
+            lose(next.exchange());
         }
     }
 

@@ -4,6 +4,9 @@ import io.netty.buffer.ByteBuf;
 
 /** One request. Exactly one of {@link #answered} and {@link #lost} ends it. Times are {@link System#nanoTime}. */
 public interface Exchange {
+    /** One that could not be sent for this long is given up, so that no backlog outlasts a run. */
+    long UNSENT_NANOS = 1_000_000_000L;
+
     /** Names the server that it goes to, by its place among the target's. */
     default void routed(int server) {}
 
@@ -13,7 +16,7 @@ public interface Exchange {
     /** Writes the request's own headers, the blank line and the body, as it goes out. */
     void writeRest(ByteBuf out);
 
-    /** How long the client waits before it gives up. */
+    /** How long the client waits for the response. */
     long patienceNanos();
 
     /** Whether a healthy node answers it quickly, so that a wait counts against the node. */

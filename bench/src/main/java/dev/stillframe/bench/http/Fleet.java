@@ -41,6 +41,10 @@ public final class Fleet {
     /** For all threads, so that it leaves descriptors here. The nodes that are not preferred may take as many again. */
     private static final int ALL_CONNECTIONS = 8_192;
 
+    /** Opening costs both ends far more than a request, so a stall must not set off a storm of it. */
+    private static final int THREAD_OPENINGS = 32;
+
+    private static final int MOST_OPENINGS_PER_NODE = 8;
     private static final int LEAST_CONNECTIONS_PER_NODE = 8;
     private static final long SWEEP_MILLIS = 50;
 
@@ -151,6 +155,11 @@ public final class Fleet {
     int connectionsTo(ConnectionPool node) {
         return Math.max(
                 LEAST_CONNECTIONS_PER_NODE, connections / (preferred.contains(node) ? preferred : nodes).size());
+    }
+
+    /** The more servers a thread has, the more threads each server has too. */
+    int openingsPerNode() {
+        return Math.min(MOST_OPENINGS_PER_NODE, Math.ceilDiv(THREAD_OPENINGS, preferred.size()));
     }
 
     boolean isSecure() {

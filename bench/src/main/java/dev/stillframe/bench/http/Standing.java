@@ -64,10 +64,14 @@ final class Standing {
         norm.addOutcome(missed);
     }
 
-    void lost(Exchange exchange, long now) {
+    void withdrawn(Exchange exchange) {
         if (exchange.isQuick()) {
             quickUnderWay--;
         }
+    }
+
+    void lost(Exchange exchange, long now) {
+        withdrawn(exchange);
         shun(now);
     }
 

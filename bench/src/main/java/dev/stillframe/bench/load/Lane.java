@@ -141,7 +141,11 @@ final class Lane {
 
     private void send(Request request, long now) {
         underWay++;
-        fleet.send(request, now);
+        if (request.isTooLate()) {
+            request.lost(now);
+        } else {
+            fleet.send(request, now);
+        }
     }
 
     void ended(Visit visit) {

@@ -39,6 +39,11 @@ final class Request implements Exchange {
         this.lateNanos = Math.max(0, now - dueNanos);
     }
 
+    /** A lane that is this far behind catches up only by sending nothing. */
+    boolean isTooLate() {
+        return lateNanos > UNSENT_NANOS;
+    }
+
     @Override
     public void routed(int server) {
         this.server = server;

@@ -9,8 +9,9 @@ public record Share(int index, int of) {
         return new Share(index + part * of, of * parts);
     }
 
-    boolean owns(int rank) {
-        return rank % of == index;
+    /** Whether a user's rank, or the number of a group or a node, falls to this share. */
+    public boolean owns(int number) {
+        return number % of == index;
     }
 
     /** Numbers the ranks that this share owns from 0. */

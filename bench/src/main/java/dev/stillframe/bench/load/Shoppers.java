@@ -13,7 +13,7 @@ import dev.stillframe.bench.workload.UpdateKind;
 import java.util.random.RandomGenerator;
 
 /** Decides what each arrival of one phase asks for. */
-final class Shoppers {
+public final class Shoppers {
     private final long seed;
     private final Market market;
     private final Phase phase;
@@ -23,7 +23,7 @@ final class Shoppers {
     private final Zipf products;
     private boolean cyclic;
 
-    Shoppers(long seed, Market market, Phase phase) {
+    public Shoppers(long seed, Market market, Phase phase) {
         this.seed = seed;
         this.market = market;
         this.phase = phase;
@@ -33,7 +33,7 @@ final class Shoppers {
         products = new Zipf(market.data().products(), traffic.productSkew());
     }
 
-    Call draw(RandomGenerator random, long dueNanos, int user, int session) {
+    public Call draw(RandomGenerator random, long dueNanos, int user, int session) {
         if (random.nextDouble(phase.pages() + phase.updates()) < phase.updates()) {
             Stream ranking = random.nextDouble() < traffic.hotWrites() ? Stream.READ_RANKING : Stream.WRITE_RANKING;
             return update(random, user, session, product(random, ranking, dueNanos));

@@ -6,6 +6,7 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.NodeStatus;
+import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -29,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 public final class Logs implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofMillis(200);
     private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    /** Long enough to try each replica of a large group in vain. */
+    private static final Duration STANDSTILL = Duration.ofSeconds(25);
+
+    private static final String UNFINISHED = ". What rests on blocks that were never copied is counted as wrong";
 
     private final AdminClient admin;
     private final Path folder;
@@ -57,11 +63,18 @@ public final class Logs implements AutoCloseable {
     private void followNewGroups() {
         for (int group : config.topology().groupNumbers()) {
             if (!followers.containsKey(group)) {
-                var follower = new Follower(admin.with(config), config.membersOf(group), fileOf(group), generator + 1);
+                var follower =
+                        new Follower(admin.with(config), config.membersOf(group), fileOf(group), firstSource(group));
                 followers.put(group, follower);
                 threads.execute(() -> follow(follower));
             }
         }
+    }
+
+    /** Any but the replica that is likely to lead, which has the most to do. */
+    private int firstSource(int group) {
+        Topology topology = config.topology();
+        return topology.preferredLeader(group) + 1 + generator % Math.max(1, topology.replicas() - 1);
     }
 
     private void watch(Path cluster) {
@@ -86,7 +99,7 @@ public final class Logs implements AutoCloseable {
 
     /** One more than the highest number that a group has had. */
     public int groups() {
-        return config.topology().groups();
+        return config.topology().groupBound();
     }
 
     /** Waits until every group has been copied up to now, and returns their heights. */
@@ -110,18 +123,19 @@ public final class Logs implements AutoCloseable {
     public List<String> awaitQuiet(Duration quiet) {
         long now = clusterStamp();
         paused = false;
-        boolean fellQuiet = reach(now)
-                && await(() -> {
-                    List<Follower.Position> seen = positions().toList();
-                    long busy = seen.stream()
-                            .mapToLong(Follower.Position::busyStamp)
-                            .reduce(now, Math::max);
-                    return seen.stream().allMatch(position -> position.stamp() > busy + quiet.toNanos() / 1000);
-                });
+        if (!reach(now)) {
+            return List.of("after the load the log of " + laggard() + " stands still" + UNFINISHED);
+        }
+        boolean fellQuiet = await(PATIENCE, () -> {
+            List<Follower.Position> seen = positions().toList();
+            long busy = seen.stream().mapToLong(Follower.Position::busyStamp).reduce(now, Math::max);
+            return seen.stream().allMatch(position -> position.stamp() > busy + quiet.toNanos() / 1000);
+        });
         return fellQuiet
                 ? List.of()
                 : List.of("%d s after the load the logs are still busy, or that of %s stands still"
-                        .formatted(PATIENCE.toSeconds(), laggard()));
+                                .formatted(PATIENCE.toSeconds(), laggard())
+                        + UNFINISHED);
     }
 
     public List<String> gaps() {
@@ -183,7 +197,7 @@ public final class Logs implements AutoCloseable {
     /** A long backlog may take any time, as long as the log that is furthest behind moves. */
     private boolean reach(long stamp) {
         for (long before = -1, oldest = oldestStamp(); oldest > before; before = oldest, oldest = oldestStamp()) {
-            if (await(() -> oldestStamp() >= stamp)) {
+            if (await(STANDSTILL, () -> oldestStamp() >= stamp)) {
                 return true;
             }
         }
@@ -194,8 +208,8 @@ public final class Logs implements AutoCloseable {
         return positions().mapToLong(Follower.Position::stamp).min().orElseThrow();
     }
 
-    private boolean await(BooleanSupplier condition) {
-        for (long start = System.nanoTime(); System.nanoTime() - start < PATIENCE.toNanos(); ) {
+    private boolean await(Duration patience, BooleanSupplier condition) {
+        for (long start = System.nanoTime(); System.nanoTime() - start < patience.toNanos(); ) {
             if (failure != null) {
                 throw failure;
             }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * All that one or more generators know about a run.
  *
  * @param timeline kept only for a workload with faults
- * @param nodes what each server process did, which only the first generator watches
+ * @param nodes what each server process did. Each is watched by one generator
  * @param problems broken rules other than wrong answers, such as replicas that did not converge
  */
 public record Results(

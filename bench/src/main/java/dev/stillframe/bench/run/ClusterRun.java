@@ -1,9 +1,7 @@
 package dev.stillframe.bench.run;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.bench.check.Checked;
 import dev.stillframe.bench.check.ClusterCheck;
-import dev.stillframe.bench.check.Evidence;
 import dev.stillframe.bench.fault.Schedule;
 import dev.stillframe.bench.fault.Strike;
 import dev.stillframe.bench.fault.Striker;
@@ -24,15 +22,14 @@ import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.core.base.cluster.Topology;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,9 +50,11 @@ public record ClusterRun(
     private static final Duration QUIET = Duration.ofSeconds(2);
 
     private static final Duration QUIET_AFTER_FAULTS = Duration.ofSeconds(5);
+    private static final Duration READ_BACK_PATIENCE = Duration.ofSeconds(20);
 
     /** Deploys and fills, and follows the logs to their end, so that a run can go on from there. */
     public void fill(Workload workload) {
+        new Startup(admin, folder.config(), progress).await(Share.WHOLE);
         stocktake().prepare(workload, spread, true);
         try (Logs logs = follow(Share.WHOLE)) {
             resume(logs);
@@ -65,6 +64,7 @@ public record ClusterRun(
     /** Without a striker, someone else applies the faults. */
     public Results run(Job job, @Nullable Striker striker) {
         ClusterConfig config = folder.config();
+        new Startup(admin, config, progress).await(job.generator());
         Market market =
                 stocktake().prepare(job.workload(), spread, job.generator().equals(Share.WHOLE));
         Agreement agreement = new Agreement(config);
@@ -83,13 +83,11 @@ public record ClusterRun(
             if (footprint.logsAfter()) {
                 logs.pause();
             }
-            load = Load.play(job, plan, target, nodes(agreement), progress);
+            load = Load.play(job, plan, target, watched(agreement, job.generator()), progress);
             strikes = striking.join();
 
             progress.println("waiting for orders to settle and replicas to converge");
-            if (job.generator().index() == 0) {
-                problems.addAll(agreement.awaitConvergence(admin));
-            }
+            problems.addAll(agreement.awaitConvergence(admin, job.generator()));
             if (footprint.logsAfter()) {
                 // Copying is heavy, and must not delay the last orders.
                 Watch.sleepUntil(
@@ -101,8 +99,10 @@ public record ClusterRun(
 
         progress.println("checking every page");
         Instant began = Instant.now();
-        var evidence = new Followed(logs, startHeights, agreement, new Caller(admin, config.members()));
+        var storefront = new Caller(admin, asked.stream().map(config::member).toList(), READ_BACK_PATIENCE);
+        var evidence = new ClusterEvidence(logs, startHeights, agreement, storefront);
         Checked checked = ClusterCheck.run(load.plan(), load.recording(), evidence);
+        evidence.problem().ifPresent(problems::add);
         return new Results(
                 job.setup(load.plan(), config.topology(), footprint.anyNode(), config.tls()),
                 List.of(load.report(checked, Duration.between(began, Instant.now()))),
@@ -142,9 +142,13 @@ public record ClusterRun(
         return footprint.anyNode() ? all : all.preferring(new Caller(admin, config.members()).readers());
     }
 
-    private List<Subject> nodes(Agreement agreement) {
+    /** A group's replicas go to one generator, which compares their digests. */
+    private List<Subject> watched(Agreement agreement, Share generator) {
         ClusterConfig config = folder.config();
+        Topology topology = config.topology();
         return config.members().stream()
+                .filter(member -> generator.owns(
+                        topology.isVoter(member.node()) ? topology.groupOf(member.node()) : member.node()))
                 .map(member -> Subject.node(admin, member, config.topology().groupOf(member.node()), agreement))
                 .toList();
     }
@@ -156,33 +160,5 @@ public record ClusterRun(
                         () -> Schedule.play(
                                 plan.workload(), plan.origin(), plan.market().layout(), striker, progress),
                         Thread::startVirtualThread);
-    }
-
-    private record Followed(Logs logs, long[] startHeights, Agreement agreement, Caller caller) implements Evidence {
-        @Override
-        public int groups() {
-            return logs.groups();
-        }
-
-        @Override
-        public Stream<String> log(int group) {
-            return logs.lines(group);
-        }
-
-        @Override
-        public long startHeight(int group) {
-            return group < startHeights.length ? startHeights[group] : 0;
-        }
-
-        @Override
-        public Map<Long, Long> reportedStamps(int group) {
-            return group < startHeights.length ? agreement.stamps(group) : Map.of();
-        }
-
-        @Override
-        public String order(int user, int number) {
-            JsonNode body = caller.read("storefront/orders", "{\"user\":" + user + ",\"from\":" + number + "}");
-            return (body.path("result").has(0) ? body.path("result").get(0) : body).toString();
-        }
     }
 }

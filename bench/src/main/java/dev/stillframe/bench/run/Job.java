@@ -53,7 +53,7 @@ public record Job(
                 scale,
                 plan.market().seed(),
                 consistency.name().toLowerCase(Locale.ROOT),
-                topology.groups(),
+                topology.groupBound(),
                 topology.replicas(),
                 topology.readers().stream().map(topology::nodeName).toList(),
                 anyNode,

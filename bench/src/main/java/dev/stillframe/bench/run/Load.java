@@ -27,7 +27,7 @@ record Load(Plan plan, int threads, Recording recording, List<Usage> servers, Li
                 plan.workload().warmupS(),
                 plan.start(),
                 plan.workload().seconds());
-        Watch theirs = new Watch(plan, plan.generator().index() == 0 ? servers : List.of());
+        Watch theirs = new Watch(plan, servers);
         Watch own =
                 new Watch(plan, List.of(Subject.process(ProcessHandle.current().pid())));
         Recording recording = Generator.play(plan, target, threads, progress);

@@ -59,7 +59,7 @@ public record LocalRun(
         try {
             progress.printf(
                     "starting %d groups of %d and %d readers, with %,d MB of heap each, in %s%n",
-                    topology.groups(),
+                    topology.groupCount(),
                     topology.replicas(),
                     folder.config().topology().readers().size(),
                     heap,
@@ -77,7 +77,8 @@ public record LocalRun(
     }
 
     static int heapMb(Workload workload, double rate, Topology topology, int spread) {
-        double state = workload.data().products() * HEAP_BYTES_PER_PRODUCT / Math.min(topology.groups(), 12 * spread);
+        double state =
+                workload.data().products() * HEAP_BYTES_PER_PRODUCT / Math.min(topology.groupCount(), 12 * spread);
         double updatesPerS =
                 rate * workload.phases().stream().mapToDouble(Phase::updates).reduce(0, Math::max);
         double keys =

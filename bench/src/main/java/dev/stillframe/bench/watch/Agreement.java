@@ -1,5 +1,6 @@
 package dev.stillframe.bench.watch;
 
+import dev.stillframe.bench.load.Share;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.NodeStatus;
@@ -33,7 +34,7 @@ public final class Agreement {
         this.config = config;
         this.topology = config.topology();
         this.claims = Stream.<NavigableMap<Long, Claim>>generate(TreeMap::new)
-                .limit(topology.groups())
+                .limit(topology.groupBound())
                 .toList();
     }
 
@@ -61,10 +62,16 @@ public final class Agreement {
         return stamps;
     }
 
-    /** Waits until each group's replicas have all reported one height that is no older than now. Returns problems. */
-    public List<String> awaitConvergence(AdminClient admin) {
+    /**
+     * Waits until the replicas of each of a generator's groups have all reported one height that is no older than now.
+     * Returns problems.
+     */
+    public List<String> awaitConvergence(AdminClient admin, Share generator) {
+        long start = System.nanoTime();
         List<String> problems = topology.groupNumbers().stream()
-                .gather(Gatherers.mapConcurrent(16, (Integer group) -> converge(admin, group)))
+                .filter(generator::owns)
+                .gather(Gatherers.mapConcurrent(
+                        topology.groupCount(), (Integer group) -> converge(admin, group, start)))
                 .flatMap(List::stream)
                 .collect(Collectors.toCollection(ArrayList::new));
         synchronized (this) {
@@ -73,15 +80,15 @@ public final class Agreement {
         return problems;
     }
 
-    private List<String> converge(AdminClient admin, int group) {
+    private List<String> converge(AdminClient admin, int group, long start) {
         List<NodeStatus> statuses = admin.status(config.membersOf(group));
         long floor = statuses.stream().mapToLong(NodeStatus::height).reduce(0, Math::max);
-        for (long start = System.nanoTime(); System.nanoTime() - start < PATIENCE.toNanos(); ) {
+        while (System.nanoTime() - start < PATIENCE.toNanos()) {
             statuses.forEach(this::heard);
             if (isShared(group, floor)) {
                 return List.of();
             }
-            LockSupport.parkNanos(INTERVAL.toNanos());
+            LockSupport.parkNanos(Math.max(INTERVAL.toNanos(), (System.nanoTime() - start) / 20));
             statuses = admin.status(config.membersOf(group));
         }
         String where = statuses.stream()

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -153,8 +154,8 @@ final class Story implements Evidence {
     }
 
     @Override
-    public String order(int user, int number) {
-        return storedOrders.getOrDefault(List.of(user, number), "none");
+    public Optional<String> order(int user, int number) {
+        return Optional.of(storedOrders.getOrDefault(List.of(user, number), "none"));
     }
 
     private void log(

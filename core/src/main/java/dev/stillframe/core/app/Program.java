@@ -9,7 +9,10 @@ import dev.stillframe.core.sandbox.ShardNumbers;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One version of an application, in a class loader of its own. Any number of threads may use it at once. */
@@ -17,13 +20,17 @@ public final class Program {
     private final String name;
     private final Sandbox sandbox;
     private final long bytes;
+    private final List<String> outline;
+    private final boolean otherConstantsInVersion1;
     private final Evolution evolution;
     private final Codecs codecs = new Codecs();
     private final SequencedMap<Class<?>, ServiceType> servicesByClass = new LinkedHashMap<>();
 
     private List<ServiceType> services = List.of();
 
-    Program(String name, Sandbox sandbox, long bytes) {
+    Program(String name, Sandbox sandbox, long bytes, List<String> outline, boolean otherConstantsInVersion1) {
+        this.outline = outline;
+        this.otherConstantsInVersion1 = otherConstantsInVersion1;
         this.bytes = bytes;
         this.evolution = new Evolution(sandbox::hasOwnConstructor);
         this.name = name;
@@ -36,7 +43,12 @@ public final class Program {
      * @param spread multiplies the shards of each sharded service
      */
     public static Program load(byte[] jar, int spread) throws InvalidApplication {
-        return ProgramLoader.load(jar, spread);
+        return ProgramLoader.load(jar, spread, 1);
+    }
+
+    /** {@link #load}, for a jar that a cluster has accepted, perhaps when its initializers were counted as cheaper. */
+    public static Program loadAccepted(byte[] jar, int spread) throws InvalidApplication {
+        return ProgramLoader.load(jar, spread, ProgramLoader.ACCEPTED_LEEWAY);
     }
 
     /** Services point back at their program, so they arrive after it. */
@@ -71,6 +83,26 @@ public final class Program {
         return ShardNumbers.uses(jar, type);
     }
 
+    /** Whether it uses what release 0.2.0 cannot load. */
+    public boolean declaresOwnersOfRows() {
+        return services.stream().flatMap(service -> service.tables().stream()).anyMatch(TableType::saysWhoseItsRowsAre);
+    }
+
+    /** Whether it uses classes of the JDK that release 0.2.0 refuses. */
+    public boolean usesNewerClasses() {
+        return sandbox.usesNewerClasses();
+    }
+
+    /** Its services' names and shards, in order, which say where its rows lie. */
+    public List<String> outline() {
+        return outline;
+    }
+
+    /** Whether its static initializers used something that {@link dev.stillframe.core.codec.Version1} does otherwise. */
+    public boolean hasOtherConstantsInVersion1() {
+        return otherConstantsInVersion1;
+    }
+
     /** The most memory that it may hold: its classes, and all that its static initializers made. */
     public long bytes() {
         return bytes;
@@ -78,19 +110,31 @@ public final class Program {
 
     /** Whether a stored message that another version reads could be unreadable to this one, although both are compatible. */
     public boolean mayRefuseMessagesOf(@Nullable Program other) {
-        return services.stream()
-                .flatMap(service -> service.methods().stream())
-                .filter(method -> method.kind() != ServiceMethod.Kind.READ)
-                .anyMatch(method -> {
-                    ServiceType service = other == null
-                            ? null
-                            : other.service(method.service().name());
-                    ServiceMethod old = service == null ? null : service.method(method.name());
-                    // A version that sends no such message any more is not compared, but some may still wait.
-                    return old == null
-                            || mayRefuse(method.argument(), old.argument())
-                            || mayRefuse(method.reply(), old.reply());
-                });
+        return services.stream().anyMatch(service -> {
+            ServiceType old = other == null ? null : other.service(service.name());
+            return old == null
+                    || handlersOf(old).anyMatch(handler -> counterpart(handler, service) == null)
+                    || handlersOf(service).anyMatch(handler -> mayRefuse(handler, counterpart(handler, old)));
+        });
+    }
+
+    /** A version that sends no such message any more is not compared, but some may still wait. */
+    private boolean mayRefuse(ServiceMethod handler, @Nullable ServiceMethod old) {
+        return old == null || mayRefuse(handler.argument(), old.argument()) || mayRefuse(handler.reply(), old.reply());
+    }
+
+    private static Stream<ServiceMethod> handlersOf(ServiceType service) {
+        return service.methods().stream().filter(method -> method.kind() != ServiceMethod.Kind.READ);
+    }
+
+    private static @Nullable ServiceMethod counterpart(ServiceMethod method, ServiceType in) {
+        ServiceMethod namesake = in.method(method.name());
+        return namesake != null && namesake.kind() == method.kind() ? namesake : null;
+    }
+
+    /** Whether this version's constructors may make other values of stored bytes than another version's do. */
+    public boolean mayAlter(Codec reader) {
+        return Evolution.holdsRecord(reader, sandbox::altersArguments);
     }
 
     boolean mayRefuse(Codec reader, Codec other) {
@@ -101,9 +145,28 @@ public final class Program {
         return evolution;
     }
 
-    /** Why this version cannot replace a deployed one. Empty if it can. A rollback may remove more. */
-    public List<String> incompatibilities(Program deployed, boolean rollback) {
-        return Upgrade.obstacles(deployed, this, rollback);
+    /**
+     * Why this version cannot replace a deployed one. Empty if it can. A rollback may remove more.
+     *
+     * @param fenced whether the cluster will make sure that no row or queued message needs what this version lacks
+     */
+    public List<String> incompatibilities(Program deployed, boolean rollback, boolean fenced) {
+        return Upgrade.obstacles(deployed, this, rollback, fenced);
+    }
+
+    /** The tags of the fields that another version has in its tables, and this one would skip. */
+    public Set<Integer> tagsSkippedIn(Program other) {
+        Set<Integer> tags = new TreeSet<>();
+        for (ServiceType service : services) {
+            ServiceType namesake = other.service(service.name());
+            for (TableType table : service.tables()) {
+                TableType old = namesake == null ? null : namesake.rowsOf(table);
+                if (old != null) {
+                    tags.addAll(Evolution.skippedTags(table.value(), old.value()));
+                }
+            }
+        }
+        return tags;
     }
 
     /**

@@ -5,6 +5,7 @@ import dev.stillframe.api.Table;
 import dev.stillframe.core.app.ServiceMethod.Kind;
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.UnsupportedTypeException;
+import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.sandbox.Balance;
 import dev.stillframe.core.sandbox.Entry;
 import dev.stillframe.core.sandbox.Link;
@@ -28,9 +29,12 @@ import java.util.TreeMap;
 
 /** Turns a jar into a {@link Program}, in stages that each report every problem they find. */
 final class ProgramLoader {
-    // Fixed, not limits of the cluster: a jar that one node loads, every node and every verifier must load.
+    // Fixed, not limits of the cluster: a jar that one node accepts, every node and every verifier must load.
     private static final long INITIALIZER_STEPS = 50_000_000;
     private static final long INITIALIZER_BYTES = 64 << 20;
+
+    /** No bound in effect: an accepted jar's initializers are known to end, whatever their work has come to cost since. */
+    static final int ACCEPTED_LEEWAY = 1 << 20;
 
     private final Sandbox sandbox;
     private final Problems problems;
@@ -38,12 +42,15 @@ final class ProgramLoader {
     private final Set<Signature> linked = new HashSet<>();
     private final IdentityHashMap<Table<?, ?>, TableType> tables = new IdentityHashMap<>();
 
+    private List<String> outline = List.of();
+    private int reads;
+
     private ProgramLoader(Sandbox sandbox, Problems problems) {
         this.sandbox = sandbox;
         this.problems = problems;
     }
 
-    static Program load(byte[] jar, int spread) throws InvalidApplication {
+    static Program load(byte[] jar, int spread, int leeway) throws InvalidApplication {
         var problems = new Problems();
         if (spread < 1) {
             problems.add("the spread", "must be at least 1");
@@ -51,7 +58,7 @@ final class ProgramLoader {
         Sandbox sandbox = Sandbox.open(jar, problems);
         try {
             if (sandbox != null) {
-                return new ProgramLoader(sandbox, problems).load(spread);
+                return new ProgramLoader(sandbox, problems).load(spread, leeway);
             }
         } catch (RuntimeException | LinkageError | AnnotationFormatError e) {
             // Reflection finds a missing class or a malformed attribute only when it gets there.
@@ -60,10 +67,13 @@ final class ProgramLoader {
         throw new InvalidApplication(problems.list());
     }
 
-    private Program load(int spread) throws InvalidApplication {
+    private Program load(int spread, int leeway) throws InvalidApplication {
         Application application = sandbox.application().getAnnotation(Application.class);
         Declaration.checkName(sandbox.application().getName(), application.name(), problems);
         List<Declaration> declared = Declaration.of(application, spread, problems);
+        outline = declared.stream()
+                .map(service -> service.name() + " (shards = " + service.shards() + ")")
+                .toList();
         sandbox.links().forEach(link -> resolve(link, declared));
         endStage();
 
@@ -71,16 +81,23 @@ final class ProgramLoader {
             service.methods()
                     .forEach(method -> entries.put(method, sandbox.entry(method.method(), method.keyComponent())));
         }
-        var left = new Balance(INITIALIZER_STEPS, INITIALIZER_BYTES);
-        sandbox.initialize(left, problems);
-        endStage();
+        var left = new Balance(leeway * INITIALIZER_STEPS, leeway * INITIALIZER_BYTES);
+        boolean changed = Version1.matters(() -> sandbox.initialize(left, problems));
+        if (problems.any()) {
+            throw new InvalidApplication(problems.list(), left.exceeded != null, outline);
+        }
 
-        var program = new Program(application.name(), sandbox, sandbox.codeBytes() + INITIALIZER_BYTES - left.bytes);
+        var program = new Program(
+                application.name(),
+                sandbox,
+                sandbox.codeBytes() + leeway * INITIALIZER_BYTES - left.bytes,
+                outline,
+                changed);
         var services = new LinkedHashMap<Class<?>, ServiceType>();
         int slot = 0;
         for (Declaration declaration : declared) {
             var service = new ServiceType(program, declaration.name(), declaration.shards(), slot);
-            service.define(methods(declaration, service), tables(declaration.type(), service));
+            service.define(methods(declaration, service), tables(declaration, service));
             services.put(declaration.type(), service);
             slot += service.shards();
         }
@@ -91,7 +108,7 @@ final class ProgramLoader {
 
     private void endStage() throws InvalidApplication {
         if (problems.any()) {
-            throw new InvalidApplication(problems.list());
+            throw new InvalidApplication(problems.list(), false, outline);
         }
     }
 
@@ -129,7 +146,12 @@ final class ProgramLoader {
         for (Signature signature : declaration.methods()) {
             try {
                 Entry entry = Objects.requireNonNull(entries.get(signature));
-                methods.add(new ServiceMethod(service, signature, entry, linked.contains(signature)));
+                methods.add(new ServiceMethod(
+                        service,
+                        signature,
+                        entry,
+                        linked.contains(signature),
+                        signature.kind() == Kind.READ ? reads++ : 0));
             } catch (UnsupportedTypeException e) {
                 problems.add(Signature.where(signature.method()), String.valueOf(e.getMessage()));
             }
@@ -137,7 +159,8 @@ final class ProgramLoader {
         return methods;
     }
 
-    private List<TableType> tables(Class<?> type, ServiceType service) {
+    private List<TableType> tables(Declaration declaration, ServiceType service) {
+        Class<?> type = declaration.type();
         Codecs codecs = service.program().codecs();
         List<TableType> own = new ArrayList<>();
         declaredTables(type).forEach((name, table) -> {
@@ -150,7 +173,11 @@ final class ProgramLoader {
                 if (earlier != null) {
                     problems.add(where, "is also " + earlier + "; each service needs a Table.of of its own");
                 }
-            } catch (UnsupportedTypeException e) {
+                RowOwner owner = tableType.owner();
+                if (owner != null) {
+                    owner.requireAgreement(declaration.methods());
+                }
+            } catch (UnsupportedTypeException | IllegalArgumentException e) {
                 problems.add(where, String.valueOf(e.getMessage()));
             }
         });

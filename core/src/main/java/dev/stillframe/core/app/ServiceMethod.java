@@ -34,12 +34,13 @@ public final class ServiceMethod {
     }
 
     /** What picks the shard: a component of the argument, or the whole argument if the name is empty. */
-    record Key(String component, KeyCodec codec) {}
+    record Key(String component, KeyCodec codec, boolean isWhole) {}
 
     private final ServiceType service;
 
     private final Entry entry;
     private final String name;
+    private final int bit;
     private final Kind kind;
     private final boolean exposed;
     private final boolean adminOnly;
@@ -50,8 +51,9 @@ public final class ServiceMethod {
     private final Codec result;
     private final Codec reply;
     private final @Nullable Key key;
+    private final @Nullable RowList rowList;
 
-    ServiceMethod(ServiceType service, Signature signature, Entry entry, boolean linked)
+    ServiceMethod(ServiceType service, Signature signature, Entry entry, boolean linked, int number)
             throws UnsupportedTypeException {
         Codecs codecs = service.program().codecs();
         Exposed exposure = signature.method().getAnnotation(Exposed.class);
@@ -60,6 +62,7 @@ public final class ServiceMethod {
         this.service = service;
 
         this.entry = entry;
+        this.bit = 1 << (number % Integer.SIZE);
         this.name = signature.name();
         this.kind = signature.kind();
         this.exposed = exposure != null;
@@ -70,8 +73,10 @@ public final class ServiceMethod {
         this.argument = codecs.of(signature.argument());
         this.result = codecs.of(signature.result());
         this.reply = codecs.of(signature.reply());
-        this.key =
-                keyType == null ? null : new Key(component == null ? "" : component.getName(), codecs.keyOf(keyType));
+        this.key = keyType == null
+                ? null
+                : new Key(component == null ? "" : component.getName(), codecs.keyOf(keyType), component == null);
+        this.rowList = kind == Kind.UPDATE ? RowList.of(service, signature.argument()) : null;
         entry.attachment = this;
     }
 
@@ -117,6 +122,11 @@ public final class ServiceMethod {
         return name;
     }
 
+    /** One bit, which few of its application's other reads share. */
+    public int bit() {
+        return bit;
+    }
+
     public Kind kind() {
         return kind;
     }
@@ -151,6 +161,11 @@ public final class ServiceMethod {
         return reply;
     }
 
+    /** Null unless it is an update that can take a bulk load. */
+    public @Nullable RowList rowList() {
+        return rowList;
+    }
+
     public boolean hasShardKey() {
         return key != null;
     }
@@ -160,7 +175,7 @@ public final class ServiceMethod {
         if (key == null || argument == null) {
             return -1;
         }
-        Object value = entry.shardKey(argument);
+        Object value = key.isWhole() ? argument : entry.shardKey(argument);
         return value == null ? -1 : service.shardOf(key.codec().shardHash(value), shards);
     }
 

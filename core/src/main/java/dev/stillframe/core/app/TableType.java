@@ -3,6 +3,7 @@ package dev.stillframe.core.app;
 import dev.stillframe.api.Table;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.KeyCodec;
+import dev.stillframe.core.codec.UnsupportedTypeException;
 import org.jspecify.annotations.Nullable;
 
 /** A table that a service declares. Its name identifies it across versions of the application; its index does not. */
@@ -13,14 +14,17 @@ public final class TableType {
     private final String name;
     private final KeyCodec key;
     private final Codec value;
+    private final @Nullable RowOwner owner;
 
-    TableType(ServiceType service, int index, Table<?, ?> declared, KeyCodec key, Codec value) {
+    TableType(ServiceType service, int index, Table<?, ?> declared, KeyCodec key, Codec value)
+            throws UnsupportedTypeException {
         this.service = service;
         this.index = index;
         this.declared = declared;
         this.name = declared.name();
         this.key = key;
         this.value = value;
+        this.owner = RowOwner.of(this);
     }
 
     public String name() {
@@ -44,6 +48,16 @@ public final class TableType {
         return value;
     }
 
+    /** Null unless it declares a shard key, in a sharded service. */
+    public @Nullable RowOwner owner() {
+        return owner;
+    }
+
+    /** Whether it declares a shard key, or that it is each shard's own. */
+    public boolean saysWhoseItsRowsAre() {
+        return declared.shardKey().isPresent() || declared.isPerShard();
+    }
+
     /** Where its rows lie: a later table that has its name and other types must not find them. */
     public String identity() {
         return name + ":" + key.layout() + ":" + value.layout();
@@ -54,7 +68,11 @@ public final class TableType {
         ServiceType namesake = other == null ? null : other.service(service.name());
         TableType old = namesake == null ? null : namesake.rowsOf(this);
         Program program = service.program();
-        return old == null || program.evolution().mayRefuse(key) || program.mayRefuse(value, old.value);
+        return old == null
+                || (owner != null && !owner.isDeclaredAs(old.owner))
+                || !key.cannotRead(old.key).isEmpty()
+                || program.evolution().mayRefuse(key)
+                || program.mayRefuse(value, old.value);
     }
 
     @Override

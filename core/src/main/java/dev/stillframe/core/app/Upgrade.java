@@ -1,6 +1,7 @@
 package dev.stillframe.core.app;
 
 import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -11,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * the other and receives its messages.
  *
  * <p>A rollback may also remove a service, whose rows and messages wait for its return, and a read that others call,
- * which is unavailable to them for a moment, as it was when it was added. It may not remove a handler or a callback of
- * a service that stays: a message for that would hold up those behind it.
+ * which is unavailable to them for a moment, as it was when it was added.
+ *
+ * <p>Behind a fence the stored data decides more: either version may lack enum constants and subtypes of the other's, and
+ * a rollback may remove a handler or a callback.
  */
 final class Upgrade {
     private static final long TRIAL_STEPS = 5_000_000;
@@ -21,12 +24,15 @@ final class Upgrade {
     private final List<String> obstacles = new ArrayList<>();
     private final boolean rollback;
 
-    private Upgrade(boolean rollback) {
+    private final boolean fenced;
+
+    private Upgrade(boolean rollback, boolean fenced) {
+        this.fenced = fenced;
         this.rollback = rollback;
     }
 
-    static List<String> obstacles(Program deployed, Program next, boolean rollback) {
-        var upgrade = new Upgrade(rollback);
+    static List<String> obstacles(Program deployed, Program next, boolean rollback, boolean fenced) {
+        var upgrade = new Upgrade(rollback, fenced);
         List<String> order = next.services().stream().map(ServiceType::name).toList();
         for (int place = 0; place < deployed.services().size(); place++) {
             ServiceType old = deployed.services().get(place);
@@ -54,7 +60,7 @@ final class Upgrade {
         for (TableType table : next.tables()) {
             TableType stored = old.counterpartOf(table);
             if (stored != null) {
-                refuse(table, "cannot read stored keys", table.key().cannotRead(stored.key()));
+                refuse(table, "cannot read stored keys", unreadable(table.key(), stored.key()));
                 refuse(table, "cannot read stored values", unreadable(next.program(), table.value(), stored.value()));
             }
         }
@@ -70,7 +76,7 @@ final class Upgrade {
             ServiceMethod successor = next.method(method.name());
             if (successor != null) {
                 compare(method, successor);
-            } else if (method.isLinked() && !(rollback && method.kind() == ServiceMethod.Kind.READ)) {
+            } else if (method.isLinked() && !(rollback && (fenced || method.kind() == ServiceMethod.Kind.READ))) {
                 refuse(method, "was removed, but the deployed version uses it; first deploy one that does not");
             }
         }
@@ -107,15 +113,23 @@ final class Upgrade {
         refuse(caller, call + "the outcome is unreadable", unreadable(ServiceMethod::reply, caller, callee));
     }
 
-    private static List<String> unreadable(
-            Function<ServiceMethod, Codec> part, ServiceMethod writer, ServiceMethod reader) {
+    private List<String> unreadable(KeyCodec reader, KeyCodec writer) {
+        return fenced ? reader.conflictsWith(writer) : reader.cannotRead(writer);
+    }
+
+    private List<String> unreadable(Function<ServiceMethod, Codec> part, ServiceMethod writer, ServiceMethod reader) {
         return unreadable(reader.service().program(), part.apply(reader), part.apply(writer));
     }
 
-    private static List<String> unreadable(Program program, Codec reader, Codec writer) {
-        List<String> reasons = reader.cannotRead(writer);
-        if (!reasons.isEmpty()) {
-            return reasons;
+    private List<String> unreadable(Program program, Codec reader, Codec writer) {
+        List<String> conflicts = reader.conflictsWith(writer);
+        if (!conflicts.isEmpty()) {
+            return conflicts;
+        }
+        if (!fenced && !reader.cannotRead(writer).isEmpty()) {
+            return reader.cannotRead(writer).stream()
+                    .map(reason -> reason + ", or is new; first run `stillframe upgrade`")
+                    .toList();
         }
         try {
             return program.metered(
@@ -126,12 +140,12 @@ final class Upgrade {
         }
     }
 
-    private static boolean picksTheSameShard(ServiceMethod.@Nullable Key old, ServiceMethod.@Nullable Key next) {
+    private boolean picksTheSameShard(ServiceMethod.@Nullable Key old, ServiceMethod.@Nullable Key next) {
         if (old == null || next == null) {
             return old == null && next == null;
         }
         return old.component().equals(next.component())
-                && next.codec().cannotRead(old.codec()).isEmpty();
+                && unreadable(next.codec(), old.codec()).isEmpty();
     }
 
     private void refuse(Object what, String problem, List<String> causes) {

@@ -15,6 +15,8 @@ final class Cesu8 {
     /** From this length, ASCII is quicker to write as one copy. */
     private static final int BULK_CHARS = 256;
 
+    private static final int PIECE_CHARS = 2048;
+
     private Cesu8() {}
 
     static void write(char c, Encoder out) {
@@ -54,11 +56,19 @@ final class Cesu8 {
 
     static long length(String text) {
         long bytes = text.length();
-        for (int i = 0; i < text.length(); i++) {
-            char c = text.charAt(i);
-            bytes += c < 0x80 ? 0 : c < 0x800 ? 1 : 2;
+        for (int done = 0; done < text.length(); done += PIECE_CHARS) {
+            String piece = text.substring(done, Math.min(text.length(), done + PIECE_CHARS));
+            for (int i = isAscii(piece) ? piece.length() : 0; i < piece.length(); i++) {
+                char c = piece.charAt(i);
+                bytes += c < 0x80 ? 0 : c < 0x800 ? 1 : 2;
+            }
         }
         return bytes;
+    }
+
+    /** The JDK does each of these steps with vector code, so together they take less time than one loop here. */
+    private static boolean isAscii(String text) {
+        return text.equals(new String(text.getBytes(StandardCharsets.US_ASCII), StandardCharsets.ISO_8859_1));
     }
 
     static void write(String text, Encoder out) {
@@ -66,7 +76,7 @@ final class Cesu8 {
             out.raw(text.getBytes(StandardCharsets.ISO_8859_1));
             return;
         }
-        for (int i = 0; i < text.length(); i++) {
+        for (int i = out.asciiStart(text, 0); i < text.length(); i++) {
             write(text.charAt(i), out);
         }
     }

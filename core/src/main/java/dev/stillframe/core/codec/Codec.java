@@ -172,6 +172,11 @@ public abstract class Codec extends Part {
         return Comparison.of(this, writer).reasons();
     }
 
+    /** {@link #cannotRead}, less the constants and subtypes that this lacks, since no value may be using them. */
+    public final List<String> conflictsWith(Codec writer) {
+        return Comparison.of(this, writer).conflicts();
+    }
+
     /** Writes the JSON Schema of the type's values other than null. Records are referred to, and put in {@code named}. */
     public final void writeSchema(JsonGenerator out, Schemas named) throws IOException {
         out.writeStartObject();

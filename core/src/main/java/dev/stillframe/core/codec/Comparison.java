@@ -12,6 +12,7 @@ final class Comparison {
 
     private final List<Change> changes = new ArrayList<>();
     private final List<String> reasons = new ArrayList<>();
+    private final List<String> conflicts = new ArrayList<>();
     private final Set<List<Codec>> compared = new HashSet<>();
 
     static Comparison of(Codec reader, Codec writer) {
@@ -35,7 +36,18 @@ final class Comparison {
     }
 
     void report(String path, String reason) {
+        lacks(path, reason);
+        conflicts.add(reasons.getLast());
+    }
+
+    /** Reports a constant or a subtype that the reader lacks. That matters only to the values that use it. */
+    void lacks(String path, String reason) {
         reasons.add(path + ": " + reason);
+    }
+
+    /** The reasons that hold whatever the values are. */
+    List<String> conflicts() {
+        return List.copyOf(conflicts);
     }
 
     void note(Change change) {

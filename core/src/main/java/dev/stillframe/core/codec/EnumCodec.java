@@ -69,7 +69,7 @@ final class EnumCodec extends ScalarCodec implements Textual {
     void compare(Codec writer, String path, Comparison comparison) {
         for (String name : ((EnumCodec) writer).names.all()) {
             if (names.indexOf(name) < 0) {
-                comparison.report(path, "the constant " + name + " was removed");
+                comparison.lacks(path, "the constant " + name + " was removed");
             }
         }
     }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,19 @@ public final class Evolution {
     /** A tag stands for a field's name and kind, and these kinds leave out constants, subtypes and members' fields. */
     private static boolean canBeMisread(Codec codec) {
         return codec instanceof EnumCodec || codec instanceof SealedCodec || codec instanceof SetCodec;
+    }
+
+    /** The tags of the fields that a reader would skip in what a writer wrote. */
+    public static Set<Integer> skippedTags(Codec reader, Codec writer) {
+        return Comparison.of(/* reader= */ writer, /* writer= */ reader).changes().stream()
+                .flatMap(change -> change.added().stream())
+                .map(Component::tag)
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether a value can have, at any depth, a record of a class that passes a test. */
+    public static boolean holdsRecord(Codec root, Predicate<Class<?>> test) {
+        return holds(root, codec -> codec instanceof RecordCodec && test.test(codec.type));
     }
 
     private static boolean holds(Codec root, Predicate<Codec> test) {

@@ -12,21 +12,53 @@ import org.jspecify.annotations.Nullable;
 final class FrozenSet extends AbstractSet<@Nullable Object> {
     final FrozenList members;
     private final KeyCodec key;
-    private final Map<Object, Integer> positions;
+
+    /** Null until a member is sought, if the order alone shows that the members differ. */
+    private volatile @Nullable Map<Object, Integer> positions;
 
     FrozenSet(FrozenList members, KeyCodec key) {
         this.members = members;
         this.key = key;
-        this.positions = HashMap.newHashMap(members.size());
+        if (!ascends()) {
+            positions();
+        }
+    }
+
+    private boolean ascends() {
+        Object last = null;
+        for (Object next : members.items()) {
+            boolean above = key.value.type.isInstance(next)
+                    && switch (next) {
+                        case String text -> last == null || text.compareTo((String) last) > 0;
+                        case Long number -> last == null || number > (Long) last;
+                        case Integer number -> last == null || number > (Integer) last;
+                        case null, default -> false;
+                    };
+            if (!above) {
+                return false;
+            }
+            last = next;
+        }
+        return true;
+    }
+
+    private Map<Object, Integer> positions() {
+        Map<Object, Integer> known = positions;
+        if (known != null) {
+            return known;
+        }
+        Map<Object, Integer> found = HashMap.newHashMap(members.size());
         for (int i = 0; i < members.size(); i++) {
             try {
-                if (positions.put(key.identity(members.get(i)), i) != null) {
+                if (found.put(key.identity(members.get(i)), i) != null) {
                     throw new BadValueException("duplicate key");
                 }
             } catch (BadValueException e) {
                 throw e.inItem(i);
             }
         }
+        positions = found;
+        return found;
     }
 
     /** Where the member stands, or -1. */
@@ -35,7 +67,7 @@ final class FrozenSet extends AbstractSet<@Nullable Object> {
             return -1;
         }
         try {
-            return positions.getOrDefault(key.identity(member), -1);
+            return positions().getOrDefault(key.identity(member), -1);
         } catch (BadValueException notAKey) {
             return -1;
         }

@@ -7,10 +7,15 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /** Bytes, shorts, ints and longs, in as few bytes of two's complement as they need: none for zero. */
 final class IntegerCodec extends ScalarCodec implements Textual {
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     final int width;
     private final long max;
 
@@ -25,9 +30,13 @@ final class IntegerCodec extends ScalarCodec implements Textual {
     }
 
     static void writeLowBytes(long number, int length, Encoder out) {
-        for (int shift = 8 * (length - 1); shift >= 0; shift -= 8) {
-            out.u8((int) (number >> shift));
-        }
+        writeHighBytes(number << (Long.SIZE - 8 * length), length, out);
+    }
+
+    /** One store, where a loop would have a length that the processor cannot foresee. */
+    static void writeHighBytes(long word, int length, Encoder out) {
+        int end = out.size() + length;
+        out.i64(word).truncate(end);
     }
 
     static long readSigned(Decoder in, int length) {
@@ -38,6 +47,14 @@ final class IntegerCodec extends ScalarCodec implements Textual {
     }
 
     static long signedAt(byte[] bytes, int start, int length) {
+        if (start > bytes.length - Long.BYTES) {
+            return signedAtEnd(bytes, start, length);
+        }
+        // Java shifts by 64 as it does by 0, so an empty number is masked.
+        return ((long) WORD.get(bytes, start) >> (Long.SIZE - 8 * length)) & (-length >> 31);
+    }
+
+    private static long signedAtEnd(byte[] bytes, int start, int length) {
         long number = length == 0 ? 0 : bytes[start];
         for (int i = 1; i < length; i++) {
             number = number << 8 | (bytes[start + i] & 0xFF);
@@ -45,10 +62,15 @@ final class IntegerCodec extends ScalarCodec implements Textual {
         return number;
     }
 
-    Object box(long number) {
+    long fitting(long number) {
         if (!fits(number)) {
             throw new MalformedException(number + " is out of range for " + kind);
         }
+        return number;
+    }
+
+    Object box(long stored) {
+        long number = fitting(stored);
         return switch (width) {
             case Long.BYTES -> (Object) number;
             case Integer.BYTES -> (Object) (int) number;

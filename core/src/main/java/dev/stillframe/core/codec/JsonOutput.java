@@ -24,9 +24,6 @@ public final class JsonOutput extends OutputStream {
     private static final int MOST_CHAR_BYTES = 6;
     private static final int CHARS_AT_ONCE = 1024;
 
-    /** From this length it pays to look at eight characters at a time. */
-    private static final int BULK_CHARS = 16;
-
     private static final long ONES = 0x0101_0101_0101_0101L;
     private static final byte[] HEX = "0123456789ABCDEF".getBytes(ISO_8859_1);
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -100,8 +97,8 @@ public final class JsonOutput extends OutputStream {
         return offset >= bytes.length ? 0 : (long) WORD.get(Arrays.copyOfRange(bytes, offset, offset + Long.BYTES), 0);
     }
 
-    /** Text that needs neither quotes nor escapes. */
-    void bare(String ascii) {
+    /** Text that is JSON as it stands. */
+    public void bare(String ascii) {
         write(ascii.getBytes(ISO_8859_1));
     }
 
@@ -122,33 +119,59 @@ public final class JsonOutput extends OutputStream {
         size = NumberOutput.outputInt(value, buffer, size);
     }
 
-    void number(long value) {
+    public void number(long value) {
         reserve(MOST_NUMBER_BYTES);
         size = NumberOutput.outputLong(value, buffer, size);
     }
 
     void string(String text) {
         write('"');
-        int done = text.length() < BULK_CHARS || text.length() > BUFFER_BYTES ? 0 : copyPlainStart(text);
-        for (; done < text.length(); done += CHARS_AT_ONCE) {
-            escape(text, done, Math.min(text.length(), done + CHARS_AT_ONCE));
+        if (text.length() <= CHARS_AT_ONCE) {
+            characters(text);
+        } else {
+            int plain = text.length() > BUFFER_BYTES ? 0 : copyPlainStart(text);
+            for (int done = plain; done < text.length(); done += CHARS_AT_ONCE) {
+                characters(text.substring(done, Math.min(text.length(), done + CHARS_AT_ONCE)));
+            }
         }
         write('"');
     }
 
-    /** Writes as much of a text as is plain ASCII, and says how much that was. */
+    /** Writes the words that a long text starts with, for as long as they are plain ASCII, and says how much that was. */
     private int copyPlainStart(String text) {
         byte[] bytes = text.getBytes(ISO_8859_1);
-        int last = bytes.length - Long.BYTES;
         int plain = 0;
-        while (plain <= last && isPlain((long) WORD.get(bytes, plain))) {
+        while (plain <= bytes.length - Long.BYTES && isPlain((long) WORD.get(bytes, plain))) {
             plain += Long.BYTES;
-        }
-        if (plain > last && isPlain((long) WORD.get(bytes, last))) {
-            plain = bytes.length;
         }
         write(bytes, 0, plain);
         return plain;
+    }
+
+    /** Copies eight characters at a time where they are plain ASCII. */
+    private void characters(String text) {
+        int length = text.length();
+        reserve(length * MOST_CHAR_BYTES);
+        byte[] bytes = length < Long.BYTES ? null : text.getBytes(ISO_8859_1);
+        if (bytes == null || bytes.length != length) { // A pair of surrogates has become one byte.
+            size = escape(text, 0, length, size);
+            return;
+        }
+        int last = length - Long.BYTES;
+        int at = size;
+        int done = 0;
+        for (; done < last; done += Long.BYTES) {
+            long word = (long) WORD.get(bytes, done);
+            WORD.set(buffer, at, word);
+            at = isPlain(word) ? at + Long.BYTES : escape(text, done, done + Long.BYTES, at);
+        }
+        long word = (long) WORD.get(bytes, last);
+        if (isPlain(word)) {
+            WORD.set(buffer, at + last - done, word);
+            size = at + length - done;
+        } else {
+            size = escape(text, done, length, at);
+        }
     }
 
     /** A subtraction sets the top bit of a byte that was too small. A question mark may stand for a wider character. */
@@ -161,9 +184,8 @@ public final class JsonOutput extends OutputStream {
         return (suspects & (ONES << 7)) == 0;
     }
 
-    private void escape(String text, int from, int to) {
-        reserve((to - from) * MOST_CHAR_BYTES);
-        int at = size;
+    private int escape(String text, int from, int to, int start) {
+        int at = start;
         for (int i = from; i < to; i++) {
             char next = text.charAt(i);
             if (next >= ' ' && next < 0x80 && next != '"' && next != '\\') {
@@ -172,7 +194,7 @@ public final class JsonOutput extends OutputStream {
                 at = special(next, at);
             }
         }
-        size = at;
+        return at;
     }
 
     private int special(char next, int start) {

@@ -71,9 +71,18 @@ public abstract class KeyCodec {
 
     /** Why keys written by another version of the type would not be found, or sort or shard otherwise. */
     public final List<String> cannotRead(KeyCodec writer) {
+        return comparisonWith(writer).reasons();
+    }
+
+    /** As {@link Codec#conflictsWith}. */
+    public final List<String> conflictsWith(KeyCodec writer) {
+        return comparisonWith(writer).conflicts();
+    }
+
+    private Comparison comparisonWith(KeyCodec writer) {
         Comparison comparison = new Comparison();
         compare(writer, value.type.getSimpleName(), comparison);
-        return comparison.reasons();
+        return comparison;
     }
 
     /**
@@ -116,7 +125,7 @@ public abstract class KeyCodec {
         if (key == null) {
             throw new BadValueException("a key cannot be null");
         }
-        if (!value.type.isInstance(key)) {
+        if (key.getClass() != value.type && !value.type.isInstance(key)) {
             throw BadValueException.notA(value.type, key);
         }
         return key;

@@ -74,12 +74,18 @@ final class ListCodec extends Codec {
         long weightBefore = walk.weight();
         int deepestBefore = walk.deepest;
         walk.deepest = depth;
+        boolean fixed = item instanceof IntegerCodec;
         walk.add(Walk.LENGTH_BYTES);
         for (int i = 0; i < items.length; i++) {
             if (walk.takesAsItIs(item, items[i], depth + 1)) {
                 continue;
             }
             try {
+                if (fixed && items[i] != null && items[i].getClass() == item.type) {
+                    walk.enter(depth);
+                    walk.add(item.maxWeight);
+                    continue;
+                }
                 Object visited = item.visit(items[i], walk.enter(depth), walk);
                 if (walk.isolating) {
                     items[i] = visited;

@@ -25,7 +25,7 @@ final class MapCodec extends Codec {
     private static final byte[] BEFORE_VALUE = Names.quoted(",", VALUE, ":");
 
     private final SetCodec keys;
-    private final ListCodec values;
+    final ListCodec values;
     final Codec key;
     final Codec value;
 
@@ -61,8 +61,13 @@ final class MapCodec extends Codec {
         Map<?, ?> map = (Map<?, ?>) given;
         if (!map.isEmpty()) {
             keys.encode(map.keySet(), out);
-            values.encode(keys.arrange(map.keySet(), map.values()), out);
+            values.encode(valuesOf(map), out);
         }
+    }
+
+    /** In the order in which they are written. */
+    List<?> valuesOf(Map<?, ?> map) {
+        return keys.arrange(map.keySet(), map.values());
     }
 
     @Override
@@ -82,7 +87,7 @@ final class MapCodec extends Codec {
     void printBody(Object given, JsonOutput out) {
         Map<?, ?> map = (Map<?, ?>) given;
         List<?> keyList = keys.arrange(map.keySet(), map.keySet());
-        List<?> items = keys.arrange(map.keySet(), map.values());
+        List<?> items = valuesOf(map);
         out.write(key instanceof Textual ? '{' : '[');
         for (int i = 0; i < keyList.size(); i++) {
             if (i > 0) {

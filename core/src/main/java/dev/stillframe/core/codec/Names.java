@@ -3,7 +3,6 @@ package dev.stillframe.core.codec;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.base.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +51,7 @@ final class Names {
         String name = Cesu8.read(in, length);
         int index = indexOf(name);
         if (index < 0) {
-            throw new MalformedException(owner + " has no " + BadValueException.quote(name));
+            throw new UnknownNameException(owner + " has no " + BadValueException.quote(name));
         }
         return index;
     }

@@ -22,16 +22,20 @@ abstract class NumberKey extends KeyCodec {
 
     static void writeOrdered(long number, Encoder out) {
         int first = firstByte(number);
-        IntegerCodec.writeLowBytes(number, lengthAfter(first), out.u8(first));
+        int length = lengthAfter(first);
+        if (length < Long.BYTES) {
+            IntegerCodec.writeHighBytes((long) first << 56 | number << (Long.SIZE - 8 * length) >>> 8, 1 + length, out);
+        } else {
+            out.u8(first).i64(number);
+        }
     }
 
     static long readOrdered(Decoder in) {
         int first = in.u8();
         int length = lengthAfter(first);
-        long number = length == 0 ? first - ZERO : first < ZERO ? -1 : 0;
-        for (int i = 0; i < length; i++) {
-            number = number << 8 | in.u8();
-        }
+        long rest = IntegerCodec.readSigned(in, length);
+        long above = length == Long.BYTES ? 0 : -1L << (8 * length);
+        long number = length == 0 ? first - ZERO : first < ZERO ? rest | above : rest & ~above;
         if (firstByte(number) != first) {
             throw new MalformedException("a key's number is not in its shortest form");
         }
@@ -131,7 +135,10 @@ abstract class NumberKey extends KeyCodec {
         void compare(KeyCodec writer, String path, Comparison comparison) {
             if (comparison.sameKind(value, writer.value, path)) {
                 List<String> written = ((OfEnum) writer).constants.names.all();
-                if (Collections.indexOfSubList(constants.names.all(), written) != 0) {
+                List<String> own = constants.names.all();
+                if (!own.isEmpty() && own.size() < written.size() && Collections.indexOfSubList(written, own) == 0) {
+                    comparison.lacks(path, "the constant " + written.get(own.size()) + " was removed");
+                } else if (Collections.indexOfSubList(own, written) != 0) {
                     comparison.report(
                             path,
                             "an enum in a key must keep its constants " + written

@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** An empty body, or the value. In JSON it is null or the value. */
 final class OptionalCodec extends Codec {
-    private final Codec content;
+    final Codec content;
 
     OptionalCodec(Codec content) {
         super(Optional.class, "Optional<" + content.kind + ">");

@@ -111,6 +111,17 @@ final class RecordCodec extends Codec {
         return List.of(byTag);
     }
 
+    /** Null if it has no field with this tag. */
+    @Nullable
+    Codec codecAt(int tag) {
+        for (Component field : byTag) {
+            if (field.tag() == tag) {
+                return field.codec();
+            }
+        }
+        return null;
+    }
+
     List<Component> fields() {
         return List.of(fields);
     }

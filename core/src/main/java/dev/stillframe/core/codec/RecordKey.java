@@ -11,19 +11,19 @@ final class RecordKey extends KeyCodec {
     private final RecordAccess access;
     private final List<String> names;
     private final KeyCodec[] components;
+    private final KeyShape shape;
 
     RecordKey(RecordCodec value, List<KeyCodec> components) {
         super(value);
         this.access = value.access;
+        this.shape = KeyGenerator.generate(value.type, components);
         this.names = value.fields().stream().map(Component::name).toList();
         this.components = components.toArray(new KeyCodec[0]);
     }
 
     @Override
     void encode(Object key, Encoder out) {
-        for (int i = 0; i < components.length; i++) {
-            writeComponent(i, access.get(key, i), out);
-        }
+        shape.encode(key, out);
     }
 
     @Override
@@ -32,25 +32,13 @@ final class RecordKey extends KeyCodec {
             throw new BadValueException("a prefix has more components than its key, " + names);
         }
         for (int i = 0; i < leading.length; i++) {
-            writeComponent(i, leading[i], out);
-        }
-    }
-
-    private void writeComponent(int index, @Nullable Object component, Encoder out) {
-        try {
-            components[index].write(component, out);
-        } catch (BadValueException e) {
-            throw e.inField(names.get(index));
+            KeyShape.writeComponent(components[i], names.get(i), leading[i], out);
         }
     }
 
     @Override
     public Object read(Decoder in) {
-        Object[] values = new Object[components.length];
-        for (int i = 0; i < values.length; i++) {
-            values[i] = components[i].read(in);
-        }
-        return access.make(values);
+        return shape.read(in);
     }
 
     @Override

@@ -57,8 +57,12 @@ final class SealedCodec extends Codec {
     @Override
     Object decodeBody(Decoder in, int length, int depth) {
         int end = in.position() + length;
-        int index = names.decode(in, in.below(length));
-        return variants.get(index).decodeBody(in, end - in.position(), depth);
+        return readVariant(in, length).decodeBody(in, end - in.position(), depth);
+    }
+
+    /** Reads the name that a body begins with. */
+    RecordCodec readVariant(Decoder in, int length) {
+        return variants.get(names.decode(in, in.below(length)));
     }
 
     @Override
@@ -95,7 +99,7 @@ final class SealedCodec extends Codec {
             String name = written.type.getSimpleName();
             int index = names.indexOf(name);
             if (index < 0) {
-                comparison.report(path, "the subtype " + name + " was removed");
+                comparison.lacks(path, "the subtype " + name + " was removed");
             } else {
                 comparison.check(variants.get(index), written, path + "." + name);
             }

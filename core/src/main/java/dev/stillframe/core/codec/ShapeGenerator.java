@@ -2,6 +2,7 @@ package dev.stillframe.core.codec;
 
 import java.lang.reflect.RecordComponent;
 import java.util.List;
+import org.objectweb.asm.Label;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
 import org.objectweb.asm.commons.Method;
@@ -28,11 +29,13 @@ final class ShapeGenerator {
         ReaderGenerator.generate(generator.generated, record);
         generator.writeWeigh(fixedWeight);
         generator.writePrint();
+        generator.writePrintFields();
         return generator.generated.instantiate();
     }
 
     private void writeWeigh(long fixedWeight) {
-        GeneratorAdapter code = generated.method("long weighFields(Object)");
+        GeneratorAdapter code = generated.method("long quickWeight(Object)");
+        returnIfNull(code, () -> code.push((long) Walk.LENGTH_BYTES));
         code.push(fixedWeight);
         for (Component field : fields) {
             if (field.codec().isPrimitive()) {
@@ -51,6 +54,27 @@ final class ShapeGenerator {
     }
 
     private void writePrint() {
+        GeneratorAdapter code = generated.method("void print" + VALUE_AND_JSON);
+        returnIfNull(code, () -> {
+            code.loadArg(1);
+            code.invokeVirtual(JSON, Method.getMethod("void nothing()"));
+        });
+        writeByte('{', code);
+        code.loadThis();
+        code.loadArgs();
+        code.invokeVirtual(Type.getType(RecordShape.class), Method.getMethod("void printFields" + VALUE_AND_JSON));
+        writeByte('}', code);
+        code.returnValue();
+        code.endMethod();
+    }
+
+    private static void writeByte(char mark, GeneratorAdapter code) {
+        code.loadArg(1);
+        code.push(mark);
+        code.invokeVirtual(JSON, Method.getMethod("void write(int)"));
+    }
+
+    private void writePrintFields() {
         GeneratorAdapter code = generated.method("void printFields" + VALUE_AND_JSON);
         for (Component field : fields) {
             writeLiteral(Names.quoted(field.index() == 0 ? "" : ",", field.name(), ":"), code);
@@ -68,8 +92,18 @@ final class ShapeGenerator {
                 code.invokeVirtual(PART, Method.getMethod("void print" + VALUE_AND_JSON));
             }
         }
+
         code.returnValue();
         code.endMethod();
+    }
+
+    private static void returnIfNull(GeneratorAdapter code, Runnable last) {
+        Label present = new Label();
+        code.loadArg(0);
+        code.ifNonNull(present);
+        last.run();
+        code.returnValue();
+        code.mark(present);
     }
 
     private void pushPartAndValue(Component field, GeneratorAdapter code) {

@@ -3,6 +3,9 @@ package dev.stillframe.core.codec;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class StringKey extends KeyCodec {
     private static final char END = 0;
     private static final char ESCAPE = 1;
+    private static final long ONES = 0x0101010101010101L;
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     StringKey(StringCodec value) {
         super(value);
@@ -18,7 +23,7 @@ final class StringKey extends KeyCodec {
     @Override
     void encode(Object key, Encoder out) {
         String text = (String) key;
-        for (int i = 0; i < text.length(); i++) {
+        for (int i = out.asciiStart(text, ESCAPE + 1); i < text.length(); i++) {
             char c = text.charAt(i);
             if (c <= ESCAPE) {
                 out.u8(ESCAPE).u8(c + 1);
@@ -30,23 +35,39 @@ final class StringKey extends KeyCodec {
     }
 
     @Override
+    @SuppressWarnings(
+            "deprecation") // That constructor is right for ASCII, and the only one short enough to be inlined.
     public Object read(Decoder in) {
         // Most keys are plain ASCII, which is copied whole.
         byte[] bytes = in.buffer();
         int start = in.position();
-        int plain = 0;
-        while (plain < in.remaining() && bytes[start + plain] > ESCAPE) {
-            plain++;
-        }
+        int plain = plainLength(bytes, start, in.remaining());
         if (plain < in.remaining() && bytes[start + plain] == END) {
             in.skip(plain + 1);
-            return new String(bytes, start, plain, StandardCharsets.ISO_8859_1);
+            return new String(bytes, 0, start, plain);
         }
         StringBuilder text = new StringBuilder();
         for (char c = Cesu8.read(in); c != END; c = Cesu8.read(in)) {
             text.append(c == ESCAPE ? unescape(in.u8()) : c);
         }
         return text.toString();
+    }
+
+    /** How many bytes are ASCII above {@link #ESCAPE}. It looks at eight at a time. */
+    private static int plainLength(byte[] bytes, int start, int most) {
+        int plain = 0;
+        while (plain < most && start + plain <= bytes.length - Long.BYTES) {
+            long word = (long) WORD.get(bytes, start + plain);
+            long others = (word | (word - (ESCAPE + 1) * ONES)) & (ONES << 7);
+            if (others != 0) {
+                return Math.min(most, plain + Long.numberOfTrailingZeros(others) / Byte.SIZE);
+            }
+            plain += Long.BYTES;
+        }
+        while (plain < most && bytes[start + plain] > ESCAPE) {
+            plain++;
+        }
+        return Math.min(most, plain);
     }
 
     private static char unescape(int next) {

@@ -9,6 +9,7 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.group.catalog.ReplayCatalogs;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.group.checkpoint.Transfer;
@@ -53,6 +54,7 @@ final class Applier {
     private final Node node;
     private final Ledger ledger;
     private final Catalogs catalogs;
+    private final ReplayCatalogs replayCatalogs;
     private final History history;
     private final Checkpoints checkpoints;
     private final Transfer transfer;
@@ -86,6 +88,7 @@ final class Applier {
         this.node = node;
         this.ledger = ledger;
         this.catalogs = catalogs;
+        this.replayCatalogs = new ReplayCatalogs(node, ledger, catalogs);
         this.history = new History(node.settings(), this::codeOf, ledger.tip().height());
         this.checkpoints = checkpoints;
         this.raft = raft;
@@ -214,7 +217,7 @@ final class Applier {
 
     private boolean runOld(byte[] payload, long term) {
         boolean updates = !OldBlocks.parse(payload).updates().isEmpty();
-        Catalog catalog = updates ? catalogs.of(ledger.tip().state()) : Catalog.EMPTY;
+        Catalog catalog = updates ? replayCatalogs.of(ledger.tip().state()) : Catalog.EMPTY;
         if (catalog != null) {
             ranOldUpdates |= updates;
             append(OldBlocks.run(node.settings(), ledger.tip(), term, payload, catalog), payload.length);
@@ -254,9 +257,10 @@ final class Applier {
         if (catalog != null) {
             return catalog;
         }
-        boolean loadable = catalogs.problems().findAny().isEmpty()
-                && Deployment.of(row).releases().stream()
-                        .allMatch(release -> Jars.find(ledger.newestState(), release) != null);
+        boolean loadable =
+                catalogs.problemsOf(Deployment.of(row).releases()).findAny().isEmpty()
+                        && Deployment.of(row).releases().stream()
+                                .allMatch(release -> Jars.find(ledger.newestState(), release) != null);
         return loadable ? catalogs.of(row) : Catalog.EMPTY;
     }
 
@@ -278,6 +282,9 @@ final class Applier {
             loggedBytes = 0;
             displacedBytes = 0;
             ranOldUpdates &= block.header().format() == 1;
+            if (!ranOldUpdates) {
+                replayCatalogs.end();
+            }
             checkpoints.save(block.checkpoint(), () -> raft.compact(block.height()));
         }
         countMemory();

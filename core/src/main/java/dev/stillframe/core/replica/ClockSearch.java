@@ -9,16 +9,19 @@ import java.util.List;
 
 /**
  * How a starting node comes by a clock that it may stamp blocks with: from a running peer's prompt answer, or else, once
- * it leads, from its wall clock. Any batch sets the cluster clock, but leaves it behind by that batch's unknown delay.
+ * it leads, from the agreed time. Any batch sets the cluster clock, but leaves it behind by that batch's unknown delay.
  */
 final class ClockSearch {
     private static final long HELLO_MICROS = 50_000;
 
-    /** How long after its start a node listens for a running peer's clock before it may use its own wall clock. */
+    /** How long after its start a node listens for a running peer's clock before it goes by wall clocks. */
     private static final long LISTEN_MICROS = 300_000;
 
     /** A leader is about to set the clock for its group, so it asks more groups than the one that a follower asks. */
     private static final int GROUPS_A_LEADER_ASKS = 16;
+
+    /** After that it stays with its strangers for this long. Each new one costs both ends a handshake. */
+    private static final long STAY_MICROS = 2_000_000;
 
     private static final long UNBOUNDED = Long.MAX_VALUE;
 
@@ -29,6 +32,9 @@ final class ClockSearch {
     private final long nonce;
 
     private long helloAt;
+    private long drawAt;
+    private int first;
+    private int firstReplica;
     private boolean settled;
 
     /** The furthest that a peer's clock can be from the monotonic one here, going by its slow answers. */
@@ -51,10 +57,14 @@ final class ClockSearch {
         node.timers().wakeAt(helloAt);
         Hello question = new Hello(node.now() + nonce, 0);
         int groups = Math.min(all.size() - 1, leading ? GROUPS_A_LEADER_ASKS : 1);
-        int first = node.host().random().nextInt(all.size());
+        if (node.now() >= drawAt) {
+            drawAt = node.now() < startedAt + LISTEN_MICROS ? 0 : node.now() + STAY_MICROS;
+            first = node.host().random().nextInt(all.size());
+            firstReplica = node.host().random().nextInt(topology.replicas());
+        }
         for (int asked = 0; asked < groups; asked++) {
             int group = all.get((all.indexOf(node.group()) + 1 + (first + asked) % (all.size() - 1)) % all.size());
-            node.send(topology.node(group, node.host().random().nextInt(topology.replicas())), question);
+            node.send(topology.node(group, (firstReplica + asked) % topology.replicas()), question);
         }
         for (int replica = 0; replica < topology.replicas(); replica++) {
             if (node.sibling(replica) != node.self()) {
@@ -79,19 +89,31 @@ final class ClockSearch {
         }
     }
 
+    /** Whether a peer that is past its own start has answered since this node's. */
+    boolean isAnswered() {
+        return mostOffset != UNBOUNDED;
+    }
+
     /**
      * Whether the clock is settled. If no peer has answered promptly in time, this pulls it up to the last block's stamp
-     * plus the wall clock's account of the downtime, as far as the slow answers allow.
+     * plus the wall clocks' account of the downtime, as far as the slow answers allow.
      */
     boolean settle(Header last) {
         boolean onlyGroup = node.topology().groupNumbers().size() == 1;
         settled |= onlyGroup && node.clock().isSet();
         if (!settled && (onlyGroup || node.timers().isDue(startedAt + LISTEN_MICROS))) {
-            long downtime = Math.max(0, node.host().wallMicros() - last.tally().wallMicros());
+            long downtime = Math.max(0, downtimeAfter(last));
             long latest = mostOffset == UNBOUNDED ? UNBOUNDED : node.now() + mostOffset;
             node.clock().hear(Math.max(1, Math.min(last.stamp() + downtime, latest)));
             settled = true;
         }
         return settled;
+    }
+
+    /** Under cluster version 2 no peer can be asked, so this node's own wall clock has to do. */
+    private long downtimeAfter(Header last) {
+        return node.time().isKnown()
+                ? node.time().now() - node.time().skewMicros() - last.stamp()
+                : node.host().wallMicros() - last.tally().wallMicros();
     }
 }

@@ -7,6 +7,8 @@ import dev.stillframe.core.group.work.Suspicion;
 import dev.stillframe.core.reads.export.Exported;
 import dev.stillframe.core.reads.feed.Blocks;
 import dev.stillframe.core.reads.feed.ProvenPiece;
+import dev.stillframe.core.reads.feed.RelaySubscribe;
+import dev.stillframe.core.reads.feed.RelayedBlocks;
 import dev.stillframe.core.reads.feed.TableSizes;
 import dev.stillframe.core.reads.fetch.Behind;
 import dev.stillframe.core.reads.proof.Attest;
@@ -15,6 +17,7 @@ import dev.stillframe.core.reads.read.Relay;
 import dev.stillframe.core.reads.read.Relayed;
 import dev.stillframe.core.reads.read.Samples;
 import dev.stillframe.core.runtime.frame.Confirmation;
+import dev.stillframe.core.runtime.frame.Rides;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.link.Via;
 import dev.stillframe.core.runtime.node.Node;
@@ -28,10 +31,14 @@ final class Dispatcher {
 
     private final Node node;
     private final Protocols protocols;
+    private final Rides rides;
+    private final Lull lull;
 
-    Dispatcher(Node node, Protocols protocols) {
+    Dispatcher(Node node, Protocols protocols, Lull lull) {
+        this.lull = lull;
         this.node = node;
         this.protocols = protocols;
+        this.rides = new Rides(node, protocols.horizon);
     }
 
     void receive(int from, byte[] batch, int offset, int length) {
@@ -61,6 +68,8 @@ final class Dispatcher {
             case SAMPLES -> protocols.reads.rehearsal().receive(from, Samples.read(in));
             case RELAYED -> protocols.reads.receive(from, Relayed.read(in));
             case BLOCKS -> protocols.feeds.receive(from, Blocks.read(in));
+            case RELAYED_BLOCKS -> protocols.feeds.receive(from, RelayedBlocks.read(in, topology));
+            case RELAY_SUBSCRIBE -> protocols.feeds.receive(from, RelaySubscribe.read(in));
             case TABLE_SIZES -> protocols.feeds.receive(from, TableSizes.read(in));
             case PROVEN_PIECE -> protocols.feeds.receive(from, ProvenPiece.read(in));
             case EXPORTED -> protocols.exports.receive(from, Exported.read(in));
@@ -75,23 +84,33 @@ final class Dispatcher {
             }
             case POLL -> node.send(from, vitals());
             case VITALS -> protocols.survey.receive(from, Vitals.read(in));
-            case VIA -> pass(Via.read(in, topology));
+            case VIA -> pass(from, Via.read(in, topology));
             default -> {
                 if (protocols.voter == null) {
                     throw new MalformedException("a node with no vote takes no " + tag);
                 }
-                VoterDispatcher.dispatch(node, protocols.voter, from, tag, in);
+                if (VoterDispatcher.dispatch(node, protocols.voter, from, tag, in)) {
+                    node.timers().wakeAt(node.now());
+                }
+                return;
             }
         }
+        if (tag != Tag.BULLETIN) {
+            lull.end();
+        }
+        node.timers().wakeAt(node.now());
     }
 
-    private void pass(Via via) {
+    private void pass(int from, Via via) {
         if (via.inner() == Tag.VIA) {
             throw new MalformedException("a detour within a detour");
         }
         if (via.target() == node.self()) {
             dispatch(via.origin(), via.inner(), new Decoder(via.body()));
 
+        } else if ((via.inner() == Tag.DELIVER || via.inner() == Tag.DELIVERED)
+                && node.topology().isVoter(via.target())) {
+            rides.pass(from, via);
         } else {
             node.send(via.target(), via);
         }

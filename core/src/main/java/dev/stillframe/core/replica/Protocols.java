@@ -59,9 +59,9 @@ final class Protocols {
         this.store = Store.of(node.settings());
         this.survey = new Survey(node);
         this.startedAsReader = node.settings().isReader();
-        this.tokens = new Tokens(node.settings().tokenSecret());
+        this.tokens = new Tokens(node.settings()::secrets);
         OwnRows own = voter == null ? null : voter.rows;
-        this.fetches = new Fetches(node, store, own);
+        this.fetches = new Fetches(node, store, own, frames::isPrompt);
         this.submissions = new Submissions(node, tokens, leaders, horizon);
         this.feeds = new Feeds(node, store, frames);
         LongPredicate knowsCodeAt;
@@ -75,9 +75,10 @@ final class Protocols {
             knowsCodeAt = voter.ledger::hasSealed;
         }
         this.updates = new Updates(node, serviceJobs, knowsCodeAt, catalogs, frames, tokens, submissions);
-        this.exports = new Exports(node, frames, catalogs, tokens);
+        this.exports = new Exports(node, frames, tokens);
         this.proofs = new Proofs(node, own, tokens);
-        this.reads =
-                new Reads(node, new Reads.Parts(store, frames, fetches, catalogs, submissions::barrier, proofs, own));
+        this.reads = new Reads(
+                node,
+                new Reads.Parts(store, frames, fetches, catalogs, submissions::barrier, proofs, own, feeds::isWarm));
     }
 }

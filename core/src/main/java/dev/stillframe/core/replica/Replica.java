@@ -7,8 +7,12 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.consensus.Raft;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.reads.export.Exports;
+import dev.stillframe.core.reads.read.Intake;
 import dev.stillframe.core.reads.read.Lane;
+import dev.stillframe.core.reads.read.LaneThread;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -28,6 +32,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +44,7 @@ public final class Replica {
     private final Node node;
     private final Protocols protocols;
     private final @Nullable Voter voter;
+    private final Lull lull;
     private final Dispatcher dispatcher;
 
     private @Nullable Runnable drained;
@@ -48,7 +54,8 @@ public final class Replica {
         this.node = node;
         this.protocols = new Protocols(node);
         this.voter = protocols.voter;
-        this.dispatcher = new Dispatcher(node, protocols);
+        this.lull = new Lull(node, protocols);
+        this.dispatcher = new Dispatcher(node, protocols, lull);
     }
 
     /** Writes a new group's first state to an empty disk. Any other empty disk belongs to a blank replica. */
@@ -87,6 +94,8 @@ public final class Replica {
      */
     public void adopt(Topology later) {
         node.timers().refresh();
+        node.timers().wakeIn(0);
+        lull.end();
         node.settings().adopt(later);
         if (voter != null) {
             voter.replication.raft.regroup();
@@ -153,16 +162,11 @@ public final class Replica {
     }
 
     /**
-     * Opens a lane for one thread. Call it before the first turn: a replica with no lanes runs reads in its own turns, as
-     * in a simulation. Any thread may call the two wakers, which must only ask for a turn.
+     * Starts a lane, or the one slow lane to which the others hand their long reads. Call it before the first turn: a replica
+     * with no lanes runs reads in its own turns, as in a simulation. Any thread may call the waker, which must only ask for a turn.
      */
-    public Lane openLane(Runnable wakeLane, Runnable wakeReplica) {
-        return protocols.reads.openLane(false, wakeLane, wakeReplica);
-    }
-
-    /** Opens the one lane to which the others hand their long reads. It takes no clients' connections. */
-    public Lane openSlowLane(Runnable wakeLane, Runnable wakeReplica) {
-        return protocols.reads.openLane(true, wakeLane, wakeReplica);
+    public Intake openIntake(boolean slow, Function<Lane, LaneThread> threads, Runnable wakeReplica) {
+        return protocols.reads.openIntake(slow, threads, wakeReplica);
     }
 
     /** Checks a jar, and installs or upgrades it in every group. */
@@ -175,7 +179,7 @@ public final class Replica {
     public void equip(int group, Consumer<Response> done) {
         node.timers().refresh();
         new Deployer(node, protocols.submissions, protocols.tokens)
-                .equip(group, voter().ledger.certified().state(), done);
+                .equip(group, () -> voter().ledger.certified().state(), done);
     }
 
     /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */
@@ -200,6 +204,11 @@ public final class Replica {
      * of microseconds at the latest.
      */
     public long turn() {
+        lull.end();
+        return takeTurn();
+    }
+
+    private long takeTurn() {
         node.timers().beginTurn();
         for (byte[] own = node.outbox().pollOwn();
                 own != null;
@@ -214,44 +223,74 @@ public final class Replica {
             voter.exportServer.turn();
             voter.pins.turn();
         }
-        protocols.feeds.turn();
-        if (protocols.borrowed != null) {
-            protocols.borrowed.turn();
-            var _ = protocols.catalogs.current();
+        boolean lulled = lull.lasts();
+        if (!lulled) {
+            serveCalls();
         }
-
-        protocols.reads.turn();
-        if (protocols.reads.rehearsal().wantsTurns()) {
-            protocols.reads.rehearsal().turn(Statuses.hasRows(protocols));
-        }
-        protocols.updates.turn();
-
         protocols.proofs.turn();
         protocols.exports.turn();
-
-        protocols.submissions.turn();
         node.timers().refresh();
         if (voter != null) {
             voter.replication.emit();
         }
         protocols.frames.turn();
-        protocols.reads.flush();
+        if (!lulled) {
+            protocols.reads.flush();
+            lull.begin();
+        }
         if (node.outbox().hasOwn() || (voter != null && voter.replication.hasWork())) {
             node.timers().wakeAt(node.now());
+        }
+        if (node.timers().isDue(node.outbox().parkedUntil())) {
+            node.outbox().sendParked();
         }
         node.outbox().flush();
         finishDraining();
         return node.timers().untilNextTurn();
     }
 
-    /** How long the host should let events gather between turns, in microseconds. Zero while the node is quiet. */
-    public long paceMicros() {
-        return node.load().paceMicros();
+    private void serveCalls() {
+        protocols.feeds.turn();
+        if (protocols.borrowed != null) {
+            protocols.borrowed.turn();
+            var _ = protocols.catalogs.current();
+        }
+        protocols.reads.turn();
+        if (protocols.reads.rehearsal().wantsTurns()) {
+            protocols.reads.rehearsal().turn(Statuses.hasRows(protocols));
+        }
+        protocols.updates.turn();
+        protocols.submissions.turn();
     }
 
-    /** Hears that the host could not keep to that pace, for want of a core. */
-    public void overslept(long micros) {
-        node.load().overslept(micros);
+    /** In place of {@link #turn}, if the only events since the last were batches and the log's writes. It takes none unless they call for one. */
+    public long turnAfterBatches() {
+        node.timers().refresh();
+        if (node.timers().wakesWithin(0) || !node.outbox().isEmpty()) {
+            return takeTurn();
+        }
+        if (voter != null && voter.rowServer.count() > 0) {
+            // Certified rows need nothing of consensus, whose turn would cost more than they do.
+            voter.rowServer.turn();
+            node.outbox().flush();
+        }
+        return node.outbox().hasOwn() ? turn() : node.timers().untilNextTurn();
+    }
+
+    /** Whether its thread has so much time to spare that it may as well run a worker's quick job itself. */
+    public boolean isAtEase() {
+        return node.load().isAtEase();
+    }
+
+    /** Hears that this thread has spent so long on a worker's job, whose end calls for a turn. */
+    public void ranJob(long micros) {
+        node.load().workedUnseen(micros);
+        node.timers().wakeIn(0);
+    }
+
+    /** Hears that a turn took this much longer than the clock showed, as only a simulated one can. */
+    public void workedUnseen(long micros) {
+        node.load().workedUnseen(micros);
     }
 
     /** Begins a planned stop: hands over leadership, and finishes the calls under way. */
@@ -315,6 +354,11 @@ public final class Replica {
         protocols.store.limit(bytes);
     }
 
+    /** The heap that recent snapshots take, beside the newest. */
+    public long snapshotBytes() {
+        return voter == null ? 0 : voter.ledger.retainedBytes();
+    }
+
     public Memory memory() {
         return node.memory();
     }
@@ -327,6 +371,15 @@ public final class Replica {
     public long clockMicros() {
         node.timers().glance();
         return node.clock().now();
+    }
+
+    /** The time that services saw in the last certified block, or 0 unless this replica leads. */
+    public long certifiedTimeMicros() {
+        if (voter == null || voter.replication.proposer() == null) {
+            return 0;
+        }
+        AppliedBlock block = voter.ledger.certified();
+        return Skew.of(block.state().get(Skew.key())).timeAt(block.stamp());
     }
 
     /**

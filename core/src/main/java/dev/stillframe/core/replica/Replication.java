@@ -45,6 +45,7 @@ final class Replication implements Raft.Events {
     final RoundTrips roundTrips;
     final Reproducer reproducer;
     final ClockSearch clockSearch;
+    final ClockPoll clockPoll;
     private final Node node;
     private final ServiceJobs jobs;
     private final EarlyCommands early;
@@ -74,6 +75,7 @@ final class Replication implements Raft.Events {
         this.applier = new Applier(node, ledger, catalogs, checkpoints, raft, jobs, this::rebuilt);
         node.timers().refresh();
         this.clockSearch = new ClockSearch(node);
+        this.clockPoll = new ClockPoll(node, ledger);
     }
 
     /** Whether this replica may answer from its own state. */
@@ -105,10 +107,21 @@ final class Replication implements Raft.Events {
         draining = true;
     }
 
-    void receive(int from, Report report) {
-        if (certifier != null) {
-            certifier.receive(node.topology().replicaOf(from), report);
-        }
+    /** Returns whether the report calls for a turn. */
+    boolean receive(int from, Report report) {
+        return certifier != null
+                && (certifier.receive(node.topology().replicaOf(from), report)
+                        || raft.commitIndex() > ledger.certified().height());
+    }
+
+    /** Whether work for the next block can wait: in a crowd, this tick has had its block, and the next will have a turn. */
+    boolean awaitsTick() {
+        long interval = horizon.blockIntervalMicros();
+        long sinceTick = node.clock().now() % interval;
+        return proposer != null
+                && horizon.isCrowded()
+                && ledger.tip().stamp() >= node.clock().now() - sinceTick
+                && node.timers().wakesWithin(interval - sinceTick);
     }
 
     void receive(int from, Ask ask) {
@@ -137,9 +150,11 @@ final class Replication implements Raft.Events {
             reproducer.turn();
         }
         certify();
+        clockPoll.turn(raft.isLeader());
         if (certifier != null
                 && proposer == null
                 && ledger.certified().header().term() == ledTerm
+                && clockPoll.isSure()
                 && clockSearch.settle(ledger.tip().header())) {
             proposer = new Proposer(
                     new Proposer.Parts(node, ledger, raft, catalogs, inquiries, jobs, applier.receipts(), leaders),
@@ -163,7 +178,7 @@ final class Replication implements Raft.Events {
 
     /** The second half: proposes, replicates, and tells the others. */
     void emit() {
-        if (proposer != null && applier.hasState()) {
+        if (proposer != null && applier.hasState() && clockPoll.isSure()) {
             proposer.cut();
         }
         applier.turn();
@@ -181,6 +196,9 @@ final class Replication implements Raft.Events {
         }
         raft.expectEntries(horizon.isCrowded());
         node.timers().wakeIn(raft.turn());
+        if (raft.isLeader() && raft.commitIndex() == raft.lastIndex()) {
+            clockPoll.rideOnHeartbeats();
+        }
         if (ledger.tip().height() < raft.lastIndex() && raft.isLeader()) {
             applier.catchUp();
         }

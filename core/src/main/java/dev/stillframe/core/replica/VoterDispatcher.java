@@ -19,6 +19,7 @@ import dev.stillframe.core.runtime.link.Route;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.time.Hello;
+import dev.stillframe.core.runtime.time.WallReading;
 import dev.stillframe.core.updates.propose.Proposer;
 import dev.stillframe.core.updates.reproduce.Finding;
 import dev.stillframe.core.updates.reproduce.Proposal;
@@ -28,15 +29,27 @@ import dev.stillframe.core.updates.submit.Forward;
 final class VoterDispatcher {
     private VoterDispatcher() {}
 
-    static void dispatch(Node node, Voter voter, int from, Tag tag, Decoder in) {
+    /** Returns whether the message calls for a turn. Most of those that a busy leader gets decide nothing by themselves. */
+    static boolean dispatch(Node node, Voter voter, int from, Tag tag, Decoder in) {
+        Replication replication = voter.replication;
+        return switch (tag) {
+            case RAFT -> replication.raft.receive(node.topology().replicaOf(from), in);
+            case REPORT -> replication.receive(from, Report.read(in));
+            case FETCH -> voter.rowServer.fetch(from, Fetch.read(in));
+            default -> {
+                handOn(node, voter, from, tag, in);
+                yield !((tag == Tag.FORWARD || tag == Tag.DELIVER || tag == Tag.DELIVERED) && replication.awaitsTick());
+            }
+        };
+    }
+
+    private static void handOn(Node node, Voter voter, int from, Tag tag, Decoder in) {
         Topology topology = node.topology();
         Replication replication = voter.replication;
         Proposer proposer = replication.proposer();
         switch (tag) {
-            case RAFT -> replication.raft.receive(topology.replicaOf(from), in);
             case TRANSFER -> replication.applier.transfer().receive(topology.replicaOf(from), in);
             case PULSE -> replication.reporter.receive(Pulse.read(in));
-            case REPORT -> replication.receive(from, Report.read(in));
             case PING -> replication.roundTrips.receive(from, Ping.read(in));
             case ASK -> replication.receive(from, Ask.read(in, topology));
             case PROPOSAL -> replication.reproducer.receive(from, Proposal.read(in));
@@ -45,7 +58,6 @@ final class VoterDispatcher {
                     proposer.receive(topology.replicaOf(from), Finding.read(in));
                 }
             }
-            case FETCH -> voter.rowServer.fetch(from, Fetch.read(in));
             case SUBSCRIBE -> voter.feedServer.receive(from, Subscribe.read(in));
             case ASK_EXPORT -> voter.exportServer.receive(from, AskExport.read(in));
             case ASK_TABLES -> voter.tableServer.list(from);
@@ -54,7 +66,13 @@ final class VoterDispatcher {
                 Forward forward = Forward.read(in, topology);
                 replication.receive(new Route(from, forward.detour()), forward);
             }
-            case HELLO -> replication.clockSearch.receive(from, Hello.read(in));
+            case HELLO -> {
+                replication.clockSearch.receive(from, Hello.read(in));
+                if (replication.clockSearch.isAnswered()) {
+                    replication.raft.confirmEpoch();
+                }
+            }
+            case WALL_READING -> replication.clockPoll.receive(from, WallReading.read(in));
             case DELIVER -> {
                 if (proposer != null) {
                     proposer.mail().receive(topology.groupOf(from), Deliver.read(in));

@@ -45,6 +45,7 @@ final class VoterStatuses {
         Proposer proposer = replication.proposer();
         if (proposer != null) {
             proposer.gauges(gauges::put);
+            replication.clockPoll.gauges(gauges::put);
         }
     }
 
@@ -70,6 +71,7 @@ final class VoterStatuses {
                     .silentGroups()
                     .forEach(group -> warnings.add("it does not hear " + Topology.groupName(group)
                             + ", so replies do not wait for it, and reads that touch both may be refused"));
+            warnings.addAll(replication.clockPoll.warnings());
             proposer.warnings().forEach(warnings::add);
             leftovers(replication.ledger.newestState()).distinct().forEach(warnings::add);
         }

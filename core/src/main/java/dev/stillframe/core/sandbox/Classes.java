@@ -104,7 +104,7 @@ final class Classes {
 
     /** A class of the JDK, the API or the guest package, not initialized. */
     static @Nullable Class<?> outside(String name) {
-        if (!name.startsWith("java/") && !name.startsWith(Bytecode.API) && !name.startsWith(Bytecode.GUEST)) {
+        if (!isJdks(name) && !name.startsWith(Bytecode.API) && !name.startsWith(Bytecode.GUEST)) {
             return null;
         }
         try {
@@ -112,6 +112,10 @@ final class Classes {
         } catch (ClassNotFoundException e) {
             return null;
         }
+    }
+
+    private static boolean isJdks(String name) {
+        return name.startsWith("java/") || name.startsWith("javax/crypto/");
     }
 
     private boolean isInterface(String name) {
@@ -157,7 +161,7 @@ final class Classes {
                 if (!node.name.equals(name) || node.superName == null) {
                     problems.add(
                             name + ".class", "holds " + Bytecode.javaName(node.name) + ", which belongs elsewhere");
-                } else if (name.startsWith("java/") || name.startsWith(Bytecode.GUEST) || name.equals(Bytecode.METER)) {
+                } else if (isJdks(name) || name.startsWith(Bytecode.GUEST) || name.equals(Bytecode.METER)) {
                     problems.add(Bytecode.javaName(name), "is in a reserved package; move it to one of your own");
                 } else {
                     reached.put(name, node);

@@ -1,16 +1,23 @@
 package dev.stillframe.core.sandbox;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.RecordComponentNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Rewrites the methods that the compiler generates for a record, which would show the identity hash of an enum or an
@@ -48,20 +55,50 @@ final class Records {
 
     /** Whether a record's canonical constructor does more than keep its arguments, call its parent's and return. */
     static boolean hasOwnConstructor(ClassNode type) {
-        if (type.recordComponents == null) {
-            return false;
-        }
-        String canonical = type.recordComponents.stream()
-                .map(component -> component.descriptor)
-                .collect(Collectors.joining("", "(", ")V"));
-        return type.methods.stream()
-                        .filter(method -> method.name.equals("<init>") && method.desc.equals(canonical))
+        return canonicalConstructor(type)
                         .flatMap(method -> work(method).stream())
                         .map(AbstractInsnNode::getOpcode)
                         .filter(opcode ->
                                 opcode != Opcodes.PUTFIELD && (opcode < Opcodes.ILOAD || opcode > Opcodes.ALOAD))
                         .count()
                 > 2;
+    }
+
+    /** Whether that constructor may keep other values than it is given. One that only checks them does not. */
+    static boolean altersArguments(ClassNode type) {
+        return canonicalConstructor(type).anyMatch(method -> {
+            Map<String, Integer> slots = new HashMap<>();
+            int locals = 1;
+            for (RecordComponentNode component : type.recordComponents) {
+                slots.put(component.name, locals);
+                locals += Type.getType(component.descriptor).getSize();
+            }
+            for (AbstractInsnNode instruction : method.instructions) {
+                boolean alters = switch (instruction) {
+                    case VarInsnNode store -> store.getOpcode() >= Opcodes.ISTORE && store.var < locals;
+                    case IincInsnNode increment -> increment.var < locals;
+                    case FieldInsnNode put
+                    when put.getOpcode() == Opcodes.PUTFIELD ->
+                        !(put.getPrevious() instanceof VarInsnNode load
+                                && load.var == slots.getOrDefault(put.name, -1));
+                    default -> false;
+                };
+                if (alters) {
+                    return true;
+                }
+            }
+            return false;
+        });
+    }
+
+    private static Stream<MethodNode> canonicalConstructor(ClassNode type) {
+        if (type.recordComponents == null) {
+            return Stream.empty();
+        }
+        String canonical = type.recordComponents.stream()
+                .map(component -> component.descriptor)
+                .collect(Collectors.joining("", "(", ")V"));
+        return type.methods.stream().filter(method -> method.name.equals("<init>") && method.desc.equals(canonical));
     }
 
     static void rewrite(ClassNode type) {

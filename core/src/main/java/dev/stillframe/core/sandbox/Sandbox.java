@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -34,13 +33,23 @@ public final class Sandbox {
     private final List<Link> links;
     private final List<Class<?>> classes = new ArrayList<>();
     private final Class<?> application;
-    private final Set<String> constructing;
-    private final long codeBytes;
 
-    private Sandbox(SandboxLoader loader, Classes reached, List<Link> links, Set<String> constructing)
+    /** The records with constructors of their own, and whether each may alter its arguments. */
+    private final Map<String, Boolean> constructing;
+
+    private final long codeBytes;
+    private final boolean usesNewerClasses;
+
+    private Sandbox(
+            SandboxLoader loader,
+            Classes reached,
+            List<Link> links,
+            Map<String, Boolean> constructing,
+            boolean usesNewerClasses)
             throws ReflectiveOperationException {
         this.constructing = constructing;
         this.codeBytes = loader.fileBytes() * LOADED_BYTES_PER_BYTE;
+        this.usesNewerClasses = usesNewerClasses;
         this.loader = loader;
         this.links = links;
         for (ClassNode type : reached.all()) {
@@ -62,10 +71,9 @@ public final class Sandbox {
         if (reached == null || problems.any()) {
             return null;
         }
-        Set<String> constructing = reached.all().stream()
+        Map<String, Boolean> constructing = reached.all().stream()
                 .filter(Records::hasOwnConstructor)
-                .map(type -> Bytecode.javaName(type.name))
-                .collect(Collectors.toUnmodifiableSet());
+                .collect(Collectors.toUnmodifiableMap(type -> Bytecode.javaName(type.name), Records::altersArguments));
         var rewriter = new Rewriter(reached, problems);
         Map<String, byte[]> rewritten = rewriter.rewrite();
         if (problems.any()) {
@@ -73,7 +81,13 @@ public final class Sandbox {
         }
         try {
             return new Sandbox(
-                    new SandboxLoader(rewritten, enclosing(reached, files)), reached, rewriter.links(), constructing);
+                    new SandboxLoader(rewritten, enclosing(reached, files)),
+                    reached,
+                    rewriter.links(),
+                    constructing,
+                    files.entrySet().stream()
+                            .anyMatch(file ->
+                                    reached.get(file.getKey()) != null && NewerClasses.areNamedIn(file.getValue())));
         } catch (ReflectiveOperationException | LinkageError e) {
             problems.add("the jar", "cannot be loaded: " + e);
             return null;
@@ -98,12 +112,22 @@ public final class Sandbox {
 
     /** Whether a record's canonical constructor does more than keep its arguments. */
     public boolean hasOwnConstructor(Class<?> record) {
-        return !isServiceCode(record) || constructing.contains(record.getName());
+        return !isServiceCode(record) || constructing.containsKey(record.getName());
+    }
+
+    /** Whether one of the application's records may keep other values than it is given. */
+    public boolean altersArguments(Class<?> record) {
+        return constructing.getOrDefault(record.getName(), false);
     }
 
     /** An estimate of the memory that the classes take. */
     public long codeBytes() {
         return codeBytes;
+    }
+
+    /** Whether it uses classes of the JDK that release 0.2.0 refuses. */
+    public boolean usesNewerClasses() {
+        return usesNewerClasses;
     }
 
     public List<Link> links() {

@@ -14,6 +14,7 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Currency;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs static initializers, and then makes sure that nothing they made can carry state from one run to the next. */
 final class Statics {
     private static final List<Class<?>> IMMUTABLE = List.of(
+            Currency.class,
             String.class,
             Boolean.class,
             Character.class,

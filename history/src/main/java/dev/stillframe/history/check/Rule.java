@@ -5,7 +5,11 @@ public enum Rule {
     ACKNOWLEDGED_IS_LOGGED("P1", "an acknowledged update is in the log, where and as its answer said"),
     LOGGED_WAS_SENT("P1", "a logged update was sent by a client, who was not told that it failed"),
     KEY_RUNS_ONCE("P1", "an idempotency key runs once"),
+    ROWS_FOLLOW_THEIR_KEY("P1", "through any resharding, each acknowledged row is in its key's shard, and only there"),
+    IDS_ARE_UNIQUE("P1", "no id is given twice, by a cluster or by any that is restored from it"),
     MESSAGES_IN_ORDER("P1", "messages are handled once each, in the order of their sending"),
+    NO_FIELD_IS_LOST("P1", "through any deployment and rollback, each stored field keeps its acknowledged value"),
+    ROWS_STAY_READABLE("P1", "the version that runs can read every row that was accepted"),
     LOG_IS_WHOLE("P2", "heights have no gaps, and stamps rise with them"),
     HEIGHTS_MATCH_FRAME("P2", "an answer names its frame's height in each group that it touched"),
     READ_MATCHES_FRAME("P2", "a read's result is what the code computes in its frame"),
@@ -20,8 +24,17 @@ public enum Rule {
     REFUSED_WHOLE("P7", "a call is refused if it has earned it, and gets no lasting refusal otherwise"),
     DEADLINE_IS_KEPT("P7", "every call ends by its deadline"),
     CALM_GROUPS_SERVE("P8", "groups that keep their majorities serve the calls that stay inside them"),
+    MESSAGE_RUNS("P10", "a message or timer that was accepted, and not cancelled, runs"),
+    MESSAGE_RUNS_ONCE("P10", "a message or timer runs only once, for the key that it was sent to"),
+    KEY_KEEPS_ORDER(
+            "P10", "from one key to another, messages run in the order of sending, and timers in that of their times"),
+    TIMER_IS_NOT_EARLY("P10", "a timer's handler sees a time that is no earlier than the timer's"),
+    CANCEL_IS_EXACT("P10", "a timer that is not due can be cancelled, and then never runs"),
     RECOVERS("P8", "once the faults end, every replica catches up and every message is delivered"),
-    NO_CRASH("P8", "a replica stops only when a fault stops it");
+    NO_CRASH("P8", "a replica stops only when a fault stops it"),
+    RIGHT_TIME("P10", "no minority's clocks put the time of services and timers ahead"),
+    COPY_IS_EXACT(
+            "P9", "a follower's copy is the table at the frame that it was told, and no deployed table is denied");
 
     private final String promise;
     private final String text;

@@ -33,9 +33,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final int MAX_STALL_S = 30;
     private static final int MAX_IDLE_S = 600;
 
-    private final HttpServer server;
     private final Channel channel;
     private final RequestDecoder decoder;
+    private final HttpListener.Seat seat;
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
 
     /** Requests that have arrived and not begun. To stop reading holds none back: Netty parses all that it has read. */
@@ -44,6 +44,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** The request whose body is arriving. It may have been refused already, and then the body is thrown away. */
     private @Nullable Exchange reading;
 
+    private HttpServer server;
+
+    /** Whether its seat is at another server, where it goes as soon as it has no request under way. */
+    private boolean leaving;
+
+    private boolean moveQueued;
     private long heldBytes;
     private int running;
     private int unsentReplies;
@@ -54,10 +60,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean flushQueued;
     private boolean closed;
 
-    HttpConnection(HttpServer server, Channel channel, RequestDecoder decoder) {
+    HttpConnection(HttpServer server, Channel channel, RequestDecoder decoder, HttpListener.Seat seat) {
         this.server = server;
         this.channel = channel;
         this.decoder = decoder;
+        this.seat = seat;
     }
 
     long heldBytes() {
@@ -194,6 +201,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Writes the replies that are next in line, as far as the client keeps up. */
     void flush() {
         flushQueued = false;
+        leaving = !seat.server().equals(server) && !server.isDraining();
         while (!exchanges.isEmpty() && channel.isWritable()) {
             Reply reply = exchanges.element().reply();
             if (reply == null) {
@@ -225,11 +233,31 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Stops reading from a client that is too far ahead, and closes once nothing more is owed or expected. */
-    private void regulate() {
+    void regulate() {
         if (!takesRequests && exchanges.isEmpty() && unsentReplies == 0) {
             close();
         } else if (!inputEnded) { // To read again then would throw, and cost the client the replies that it is owed.
-            channel.config().setAutoRead(waiting.isEmpty() && exchanges.size() < MAX_PIPELINED);
+            // Or a client that always has a request in the pipeline would never leave.
+            boolean emptying = leaving && reading == null;
+            channel.config().setAutoRead(waiting.isEmpty() && exchanges.size() < MAX_PIPELINED && !emptying);
+            if (leaving && !moveQueued && isAtRest()) {
+                moveQueued = true;
+                channel.eventLoop().execute(this::move);
+            }
+        }
+    }
+
+    private boolean isAtRest() {
+        return takesRequests && reading == null && exchanges.isEmpty() && unsentReplies == 0 && !flushQueued;
+    }
+
+    private void move() {
+        moveQueued = false;
+        if (isAtRest() && channel.isActive()) {
+            leaving = false;
+            HttpServer last = server;
+            server = seat.server();
+            last.handOver(this, channel, server);
         }
     }
 
@@ -248,6 +276,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Called once a second. */
     void sweep() {
         quietSeconds++;
+        seat.closeGap();
         if (takesRequests && channel.config().isAutoRead() && decoder.waitedTooLong()) {
             giveUp(RequestDecoder.TOO_SLOW);
         } else if (quietSeconds > MAX_IDLE_S || (unsentReplies > 0 && stalledSeconds++ > MAX_STALL_S)) {
@@ -262,7 +291,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             takesRequests = false;
             exchanges.clear();
             waiting.clear();
-            server.closed(this);
+            server.left(this);
             channel.close();
         }
     }

@@ -2,22 +2,33 @@ package dev.stillframe.server.http;
 
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
 
-/** A node's HTTP port. It gives each new connection to the server that has the fewest. */
+/**
+ * A node's HTTP port. It numbers the connections without gaps, and deals them by number to the servers: new ones to all,
+ * so that handshakes hold up few calls, and from their first reply on to those that are in use.
+ */
 public final class HttpListener {
     /** Connections that are on their way to a full server, which will close an idle one for each. */
     public static final int MOST_EXTRA_CONNECTIONS = 64;
 
     private final List<HttpServer> servers;
+    private final IntSupplier inUse;
     private final HttpBudget budget;
     private final Channel socket;
+    private final BitSet numbers = new BitSet();
+    private volatile int open;
 
     /** Starts to listen, on the first server's loop, which the caller must still own. */
-    public HttpListener(InetSocketAddress address, List<HttpServer> servers, HttpBudget budget) {
+    public HttpListener(InetSocketAddress address, List<HttpServer> servers, IntSupplier inUse, HttpBudget budget) {
         this.servers = servers;
+        this.inUse = inUse;
         this.budget = budget;
         this.socket = servers.getFirst().transport().accept(address, this::place);
     }
@@ -27,13 +38,60 @@ public final class HttpListener {
         var _ = socket.close();
     }
 
+    /** Any thread may ask. */
+    public Map<String, Long> gauges() {
+        var gauges = new HashMap<>(Map.of("http_connections", (long) open));
+        servers.forEach(server -> server.gauges().forEach((name, value) -> gauges.merge(name, value, Long::sum)));
+        return gauges;
+    }
+
     private void place(Channel connection) {
-        int open = servers.stream().mapToInt(HttpServer::connectionCount).sum();
-        if (open >= budget.connections() + MOST_EXTRA_CONNECTIONS) {
+        int others = open;
+        if (others >= budget.connections() + MOST_EXTRA_CONNECTIONS) {
             connection.unsafe().closeForcibly(); // It has no loop to be closed on.
-        } else {
-            Collections.min(servers, Comparator.comparingInt(HttpServer::connectionCount))
-                    .adopt(connection, open >= budget.connections());
+            return;
+        }
+        var seat = new Seat();
+        var _ = connection.closeFuture().addListener(_ -> giveBack(seat.number));
+        boolean full = others >= budget.connections();
+        HttpServer first = full
+                ? Collections.max(servers, Comparator.comparingInt(HttpServer::connectionCount))
+                : servers.get(seat.number % servers.size());
+        first.accept(connection, seat, full);
+    }
+
+    private synchronized int take() {
+        int number = numbers.nextClearBit(0);
+        numbers.set(number);
+        open = open + 1;
+        return number;
+    }
+
+    private synchronized void giveBack(int number) {
+        numbers.clear(number);
+        open = open - 1;
+    }
+
+    private synchronized int exchange(int number) {
+        numbers.clear(number);
+        int lowest = numbers.nextClearBit(0);
+        numbers.set(lowest);
+        return lowest;
+    }
+
+    /** One connection's number. It is for the thread that has the connection. */
+    final class Seat {
+        private int number = take();
+
+        HttpServer server() {
+            return servers.get(number % inUse.getAsInt());
+        }
+
+        /** Takes the place of a connection that has closed, or those that remain might all be on one server. */
+        void closeGap() {
+            if (number >= open) {
+                number = exchange(number);
+            }
         }
     }
 }

@@ -13,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -35,14 +34,14 @@ public final class HttpServer {
     private final Function<HttpRequest, Route> router;
     private final Set<HttpConnection> connections = new LinkedHashSet<>();
     private final ArrayDeque<HttpConnection> toFlush = new ArrayDeque<>();
-
-    /** With those that are on their way here. */
-    private final AtomicInteger connectionCount = new AtomicInteger();
-
+    private final AtomicLong movedCount = new AtomicLong();
     private final AtomicLong shedCount = new AtomicLong();
+    private volatile int connectionCount;
     private boolean shedding;
     private boolean draining;
-    private boolean requested;
+    private long requestCount;
+    private int activeConnections;
+    private long drainedRequestCount;
     private long drainNanos;
     private long quietSinceNanos;
 
@@ -57,7 +56,16 @@ public final class HttpServer {
 
     /** Any thread may ask. */
     public int connectionCount() {
-        return connectionCount.get();
+        return connectionCount;
+    }
+
+    public long requestCount() {
+        return requestCount;
+    }
+
+    /** Those that had a reply, or opened, between the last two sweeps. */
+    public int activeConnections() {
+        return activeConnections;
     }
 
     public boolean hasUnflushed() {
@@ -73,6 +81,9 @@ public final class HttpServer {
 
     /** Call this once a second. */
     public void sweep() {
+        activeConnections = (int) connections.stream()
+                .filter(connection -> connection.quietSeconds() == 0)
+                .count();
         List.copyOf(connections).forEach(HttpConnection::sweep);
     }
 
@@ -88,8 +99,8 @@ public final class HttpServer {
      * connection sooner would leave a client that is just reusing it in doubt about its update.
      */
     public boolean finishDraining(long nowNanos) {
-        if (requested) {
-            requested = false;
+        if (requestCount > drainedRequestCount) {
+            drainedRequestCount = requestCount;
             quietSinceNanos = nowNanos;
         }
         boolean inUse = !connections.isEmpty()
@@ -107,9 +118,9 @@ public final class HttpServer {
     }
 
     /** Any thread may ask. */
-    public Map<String, Long> gauges() {
+    Map<String, Long> gauges() {
         return Map.of(
-                "http_connections", (long) connectionCount(),
+                "http_connections_moved", movedCount.get(),
                 "http_buffered_bytes", share.heldBytes(),
                 "http_connections_shed", shedCount.get());
     }
@@ -123,23 +134,29 @@ public final class HttpServer {
     }
 
     /** Takes a new connection, if need be in place of an idle one. Any thread may call this. */
-    void adopt(Channel channel, boolean full) {
-        connectionCount.incrementAndGet();
-        var _ = channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-        transport.adopt(channel, _ -> accept(channel, full));
+    void accept(Channel channel, HttpListener.Seat seat, boolean full) {
+        transport.adopt(channel, _ -> {
+            if (full && !closeQuietest()) {
+                var _ = channel.close();
+                return;
+            }
+            channel.config().setWriteBufferWaterMark(UNSENT_BYTES).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+            tls.acceptClient(channel);
+            var decoder = new RequestDecoder();
+            var connection = new HttpConnection(this, channel, decoder, seat);
+            joined(connection, channel);
+            channel.pipeline().addLast(decoder, connection);
+        });
     }
 
-    private void accept(Channel channel, boolean full) {
-        if (full && !closeQuietest()) {
-            var _ = channel.close();
-            return;
-        }
-        channel.config().setWriteBufferWaterMark(UNSENT_BYTES).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        tls.acceptClient(channel);
-        var decoder = new RequestDecoder();
-        var connection = new HttpConnection(this, channel, decoder);
-        connections.add(connection);
-        channel.pipeline().addLast(decoder, connection);
+    /** For a connection with no request under way, from a task of this server's loop. {@code next} has it from then on. */
+    void handOver(HttpConnection connection, Channel channel, HttpServer next) {
+        left(connection);
+        movedCount.incrementAndGet();
+        next.transport.takeOver(channel, () -> {
+            next.joined(connection, channel);
+            connection.regulate();
+        });
     }
 
     private boolean closeQuietest() {
@@ -152,7 +169,7 @@ public final class HttpServer {
     }
 
     Route route(HttpRequest head) {
-        requested = true;
+        requestCount++;
         Targets.shorten(head);
         return router.apply(head);
     }
@@ -165,8 +182,15 @@ public final class HttpServer {
         toFlush.add(connection);
     }
 
-    void closed(HttpConnection connection) {
+    private void joined(HttpConnection connection, Channel channel) {
+        channel.config().setAllocator(transport.hotBuffers());
+        connections.add(connection);
+        connectionCount = connections.size();
+    }
+
+    void left(HttpConnection connection) {
         connections.remove(connection);
+        connectionCount = connections.size();
     }
 
     void hold(long moreBytes) {

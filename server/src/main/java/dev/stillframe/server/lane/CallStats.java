@@ -1,57 +1,48 @@
 package dev.stillframe.server.lane;
 
 import dev.stillframe.core.runtime.call.Code;
-import java.util.EnumMap;
+import io.prometheus.metrics.core.metrics.Histogram;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
 
-/** What one lane has seen of its clients' calls. The lane's thread records, and any may read. */
+/** What a node's lanes have seen of its clients' calls. Any thread may record and read. */
 public final class CallStats {
-    /**
-     * The sum over lanes.
-     *
-     * @param refusals the reads that lanes refused themselves, which no engine has counted
-     */
-    public record Totals(
-            int lanes, Histogram reads, Histogram updates, Map<Code, Long> refusals, Map<ServiceError, Long> errors) {}
+    /** To collect a histogram waits for any lane that is recording, so the replica's thread must leave that to another. */
+    public record Totals(int lanes, List<Histogram> times, Map<ServiceError, Long> errors) {}
 
     /** One way in which calls of one service fail. */
     public record ServiceError(String service, Code code) {}
 
-    private final Histogram reads = new Histogram();
-    private final Histogram updates = new Histogram();
-    private final AtomicLongArray refusals = new AtomicLongArray(Code.values().length);
-    private final Map<ServiceError, AtomicLong> errors = new ConcurrentHashMap<>();
+    private final Histogram reads = histogram("stillframe_read_seconds", "reads");
+    private final Histogram updates = histogram("stillframe_update_seconds", "updates");
+    private final Map<ServiceError, LongAdder> errors = new ConcurrentHashMap<>();
 
     public void answered(boolean update, long nanos) {
-        (update ? updates : reads).record(nanos / 1000);
+        (update ? updates : reads).observe(nanos / 1e9);
     }
 
     /** Only for a service that is deployed, so that clients cannot make up names. */
     public void failed(String service, Code code) {
-        errors.computeIfAbsent(new ServiceError(service, code), _ -> new AtomicLong())
-                .incrementAndGet();
+        errors.computeIfAbsent(new ServiceError(service, code), _ -> new LongAdder())
+                .increment();
     }
 
-    void refused(Code code) {
-        refusals.setOpaque(code.ordinal(), refusals.getPlain(code.ordinal()) + 1);
+    Totals totals(int lanes) {
+        var counts = new HashMap<ServiceError, Long>();
+        errors.forEach((error, count) -> counts.put(error, count.sum()));
+        return new Totals(lanes, List.of(reads, updates), counts);
     }
 
-    static Totals sum(List<CallStats> lanes) {
-        var totals =
-                new Totals(lanes.size(), new Histogram(), new Histogram(), new EnumMap<>(Code.class), new HashMap<>());
-        for (CallStats lane : lanes) {
-            totals.reads().addAll(lane.reads);
-            totals.updates().addAll(lane.updates);
-            lane.errors.forEach((error, count) -> totals.errors().merge(error, count.get(), Long::sum));
-            for (Code code : Code.values()) {
-                totals.refusals().merge(code, lane.refusals.getOpaque(code.ordinal()), Long::sum);
-            }
-        }
-        return totals;
+    private static Histogram histogram(String name, String calls) {
+        return Histogram.builder()
+                .name(name)
+                .help("time from arrival to reply, of clients' " + calls + " that were not refused as overloaded")
+                .classicOnly()
+                .classicUpperBounds(1e-4, 2.5e-4, 5e-4, 0.001, 0.0025, 0.005, 0.01, 0.03, 0.05, 0.1, 0.3, 1, 5)
+                .withoutExemplars()
+                .build();
     }
 }

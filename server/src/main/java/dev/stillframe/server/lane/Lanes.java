@@ -1,6 +1,8 @@
 package dev.stillframe.server.lane;
 
-import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.replica.Replica;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.updates.submit.Parsed;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.HttpListener;
 import dev.stillframe.server.http.Route;
@@ -13,70 +15,39 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** All of a node's lanes, as the replica's thread sees them. */
 public final class Lanes {
-    /** How often a lane that may be stuck is looked at. */
-    public static final long CHECK_NANOS = 25_000_000;
-
-    /** Past this, a slow read keeps its lane until it is overdue. */
-    private static final int MOST_RELIEVED_THREADS = 16;
-
     /**
      * What every lane is made from.
      *
      * @param routes makes one lane's router
-     * @param engines opens a lane's engine, given the way to wake its thread
-     * @param slowEngine the same, for the lane that has the long reads
+     * @param parser parses an update's argument, or gives null if that is to be done elsewhere
+     * @param stuck is given each thread that the replica has given up on
      */
     public record Setup(
             Tls tls,
-            Limits limits,
+            Replica replica,
+            Runnable wakeReplica,
             Function<HttpLane, Function<HttpRequest, Route>> routes,
-            Function<Runnable, Engine> engines,
-            Function<Runnable, Engine> slowEngine) {}
+            Function<Request, @Nullable Parsed> parser,
+            Consumer<Thread> stuck) {}
 
-    private final SlowReads slowReads = new SlowReads();
     private final List<HttpLane> lanes;
+    private final CallStats stats = new CallStats();
+    private final LanesInUse inUse;
     private final HttpListener listener;
-    private final List<Watchdog> watchdogs;
-    private final Watchdog slowWatchdog;
-    private long checkedNanos = System.nanoTime();
-    private boolean watchful;
 
     /** Starts to listen. */
     public Lanes(int count, InetSocketAddress address, HttpBudget budget, Setup setup) {
+        inUse = new LanesInUse(count, System.nanoTime());
         lanes = IntStream.range(0, count)
-                .mapToObj(number -> new HttpLane("lane-" + number, setup.engines(), setup, budget, slowReads))
+                .mapToObj(number -> new HttpLane("lane-" + number, setup, budget, inUse, stats))
                 .toList();
-        listener = new HttpListener(address, lanes.stream().map(HttpLane::http).toList(), budget);
-        watchdogs = lanes.stream()
-                .map(lane -> new Watchdog(lane, setup.limits(), slowReads))
-                .toList();
-        var slow = new HttpLane("slow-lane", setup.slowEngine(), setup, budget, slowReads);
-        slowWatchdog = new Watchdog(slow, setup.limits(), slowReads);
-    }
-
-    /**
-     * Looks for lanes that are stuck. It rides on the replica's turns, so an idle lane wakes nobody.
-     *
-     * @param stuck is given each thread that is still in service code after its read's deadline
-     * @return whether to call again within {@link #CHECK_NANOS}
-     */
-    public boolean watch(long nowNanos, Consumer<Thread> stuck) {
-        if (nowNanos - checkedNanos >= CHECK_NANOS) {
-            checkedNanos = nowNanos;
-            watchful = slowWatchdog.check(nowNanos, false, stuck);
-            for (Watchdog watchdog : watchdogs) {
-                watchful |= watchdog.check(nowNanos, relievedThreads() < MOST_RELIEVED_THREADS, stuck);
-            }
-        }
-        return watchful;
-    }
-
-    /** Lets calls that have stalled run again. */
-    public void codeChanged() {
-        slowReads.forget();
+        listener = new HttpListener(address, lanes.stream().map(HttpLane::http).toList(), inUse::count, budget);
+        lanes.forEach(lane -> lane.start(false));
+        new HttpLane("slow-lane", setup, budget, new LanesInUse(1, System.nanoTime()), stats).start(true);
     }
 
     /** Refuses new connections, and closes each of the others after its next reply. */
@@ -95,25 +66,13 @@ public final class Lanes {
     }
 
     public CallStats.Totals calls() {
-        return CallStats.sum(lanes.stream().map(HttpLane::stats).toList());
+        return stats.totals(lanes.size());
     }
 
     public Map<String, Long> gauges() {
-        var gauges = new HashMap<String, Long>();
-        for (HttpLane lane : lanes) {
-            lane.http().gauges().forEach((name, value) -> gauges.merge(name, value, Long::sum));
-            gauges.merge("queued_reads", (long) lane.queuedReads(), Long::sum);
-        }
+        var gauges = new HashMap<>(listener.gauges());
         gauges.put("lanes", (long) lanes.size());
-        gauges.put("slow_reads", (long) relievedThreads());
+        gauges.put("lanes_in_use", (long) inUse.count());
         return gauges;
-    }
-
-    private int relievedThreads() {
-        int threads = slowWatchdog.relievedThreads();
-        for (Watchdog watchdog : watchdogs) {
-            threads += watchdog.relievedThreads();
-        }
-        return threads;
     }
 }

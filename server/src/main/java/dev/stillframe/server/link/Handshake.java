@@ -2,6 +2,7 @@ package dev.stillframe.server.link;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
@@ -12,6 +13,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -37,7 +39,7 @@ final class Handshake {
     private static final String HMAC = "HmacSHA256";
 
     /** What all of a node's handshakes share. */
-    record Identity(Supplier<Topology> topology, int self, byte[] clusterSecret, SecureRandom random) {
+    record Identity(Supplier<Topology> topology, int self, Supplier<Secrets> secrets, SecureRandom random) {
         boolean isSibling(int node) {
             return node < topology.get().nodes() && topology.get().areSiblings(node, self);
         }
@@ -106,14 +108,14 @@ final class Handshake {
                 hello = frame;
                 acceptorsNonce = nonce();
                 awaiting = Awaiting.DIALLERS_PROOF;
-                send.accept(acceptorsProof());
+                send.accept(acceptorsProof(identity.secrets().get().current()));
             }
             case ACCEPTORS_PROOF -> {
                 acceptorsNonce = Arrays.copyOf(frame, NONCE_BYTES);
-                finish(frame, acceptorsProof());
-                send.accept(mac("dialler"));
+                finish(frame, this::acceptorsProof);
+                send.accept(mac("dialler", identity.secrets().get().current()));
             }
-            case DIALLERS_PROOF -> finish(frame, mac("dialler"));
+            case DIALLERS_PROOF -> finish(frame, secret -> mac("dialler", secret));
             case NOTHING -> throw new IllegalStateException("the handshake is over");
         }
     }
@@ -138,13 +140,16 @@ final class Handshake {
         return from;
     }
 
-    private void finish(byte[] proof, byte[] expected) {
-        require(MessageDigest.isEqual(expected, proof), "it does not have this cluster's key");
+    private void finish(byte[] proof, UnaryOperator<byte[]> expected) {
+        require(
+                identity.secrets().get().accepted().stream()
+                        .anyMatch(secret -> MessageDigest.isEqual(expected.apply(secret), proof)),
+                "it does not have this cluster's key");
         awaiting = Awaiting.NOTHING;
     }
 
-    private byte[] acceptorsProof() {
-        byte[] mac = mac("acceptor");
+    private byte[] acceptorsProof(byte[] secret) {
+        byte[] mac = mac("acceptor", secret);
         return ByteBuffer.allocate(NONCE_BYTES + mac.length)
                 .put(acceptorsNonce)
                 .put(mac)
@@ -152,10 +157,10 @@ final class Handshake {
     }
 
     /** The label keeps these apart from each other, and from tokens, which the same secret authenticates. */
-    private byte[] mac(String role) {
+    private byte[] mac(String role, byte[] secret) {
         try {
             Mac mac = Mac.getInstance(HMAC);
-            mac.init(new SecretKeySpec(identity.clusterSecret(), HMAC));
+            mac.init(new SecretKeySpec(secret, HMAC));
             mac.update(("stillframe link " + role).getBytes(US_ASCII));
             mac.update(hello);
             return mac.doFinal(acceptorsNonce);

@@ -7,9 +7,15 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +54,13 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
     private final Handshake handshake;
     private final FrameReader reader;
     private final Listener listener;
+    private final Consumer<ByteBuf> taker = this::take;
+    private @Nullable Records records;
     private byte @Nullable [] told;
+
+    /** False while all goes straight to the socket. Asking Netty's queue costs several misses of the cache. */
+    private boolean mayHaveBacklog = true;
+
     private boolean noticeFollows;
     private boolean established;
     private boolean closed;
@@ -75,11 +87,16 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
 
     /** What the socket has not taken yet. */
     long backlogBytes() {
-        return isFull() ? MAX_BACKLOG_BYTES : Math.max(0, MAX_BACKLOG_BYTES - channel.bytesBeforeUnwritable());
+        if (!mayHaveBacklog) {
+            return 0;
+        }
+        long bytes = isFull() ? MAX_BACKLOG_BYTES : Math.max(0, MAX_BACKLOG_BYTES - channel.bytesBeforeUnwritable());
+        mayHaveBacklog = bytes > 0 || records == null;
+        return bytes;
     }
 
     boolean isFull() {
-        return !channel.isWritable();
+        return mayHaveBacklog && !channel.isWritable();
     }
 
     /** One buffer and one system call. */
@@ -108,8 +125,60 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
     }
 
     private void write(byte[] frame, int length) {
-        ByteBuf out = channel.alloc().directBuffer(FrameReader.HEADER_BYTES + length);
-        channel.writeAndFlush(out.writeInt(length).writeBytes(frame, 0, length), channel.voidPromise());
+        if (records == null) {
+            ByteBuf out = channel.alloc().directBuffer(FrameReader.HEADER_BYTES + length);
+            channel.writeAndFlush(out.writeInt(length).writeBytes(frame, 0, length), channel.voidPromise());
+            return;
+        }
+        try {
+            records.send(frame, length);
+        } catch (SSLException e) {
+            failLater(e);
+        }
+    }
+
+    /** What a socket takes at once need not pass through Netty's queue. */
+    private void toSocket(ByteBuffer bytes) {
+        try {
+            if (channel instanceof UnixChannel unix && channel.isActive() && backlogBytes() == 0) {
+                bytes.position(bytes.position() + unix.fd().write(bytes, bytes.position(), bytes.limit()));
+            }
+        } catch (IOException e) {
+            failLater(e);
+            return;
+        }
+        if (bytes.hasRemaining()) {
+            mayHaveBacklog = true;
+            channel.writeAndFlush(
+                    channel.alloc().directBuffer(bytes.remaining()).writeBytes(bytes), channel.voidPromise());
+        }
+    }
+
+    /** Nothing may follow the bytes that were lost, and a sender must not hear of it inside its own call. */
+    private void failLater(IOException failure) {
+        channel.eventLoop().execute(() -> close(failure));
+        channel.close();
+    }
+
+    boolean hasTakenOverTls() {
+        return records != null;
+    }
+
+    /** Takes over the session of an established link. It must not be called from inside the pipeline. */
+    void takeOverTls(Buffers buffers) {
+        SslHandler handler = channel.pipeline().get(SslHandler.class);
+        if (handler != null && !closed && channel.isActive()) {
+            records = new Records(handler.engine(), buffers, this::toSocket);
+
+            channel.pipeline().remove(handler);
+        }
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        if (records != null) {
+            records.release();
+        }
     }
 
     private void send(byte[] frame) {
@@ -143,14 +212,22 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
+    public void channelRead(ChannelHandlerContext context, Object message) throws SSLException {
         ByteBuf in = (ByteBuf) message;
         try {
-            if (!closed) {
-                reader.read(in, this);
+            if (records == null) {
+                take(in);
+            } else if (!closed && !records.receive(in, taker)) {
+                channel.close();
             }
         } finally {
             in.release();
+        }
+    }
+
+    private void take(ByteBuf plain) {
+        if (!closed) {
+            reader.read(plain, this);
         }
     }
 

@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.Roster;
+import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +31,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Links {
     private static final Logger LOG = LoggerFactory.getLogger(Links.class);
-    private static final int SCRATCH_BYTES = 32 << 10;
+
     private static final int MAX_STRANGERS = 1_024;
     private static final int MAX_COMPLAINTS_PER_SWEEP = 3;
 
@@ -45,7 +47,8 @@ public final class Links {
     private final long maxBacklogBytes;
     private final long maxStrangers = Math.clamp(mostDescriptors() / 8, 1, MAX_STRANGERS);
     private final Arrivals arrivals;
-    private final byte[] scratch = new byte[SCRATCH_BYTES];
+    private final Buffers buffers = new Buffers();
+    private final Renewal renewal = new Renewal();
     private Peer[] peers = {};
 
     /** Accepted links that have proved nothing yet, oldest first. */
@@ -59,14 +62,14 @@ public final class Links {
     public Links(
             Membership membership,
             int self,
-            byte[] secret,
+            Supplier<Secrets> secrets,
             long heapBytes,
             Transport transport,
             Tls tls,
             Executor resolver,
             Inbox inbox) {
         this.membership = membership;
-        this.identity = new Handshake.Identity(membership::topology, self, secret, new SecureRandom());
+        this.identity = new Handshake.Identity(membership::topology, self, secrets, new SecureRandom());
         this.transport = transport;
         this.tls = tls;
         this.resolver = resolver;
@@ -149,10 +152,16 @@ public final class Links {
         }
     }
 
+    /** Has every peer prove itself again, within a few seconds. */
+    public void renew() {
+        renewal.doubtAll();
+    }
+
     /** Call this once a second. */
     public void sweep() {
         complaints = 0;
         arrivals.sweep();
+        renewal.sweep();
         for (Peer peer : peers) {
             peer.sweep();
         }
@@ -168,6 +177,8 @@ public final class Links {
                 arrivals.heldBytes(),
                 "link_batches_dropped",
                 droppedBatches + arrivals.droppedBatches(),
+                "links_to_renew",
+                renewal.left(),
                 "links_refused",
                 refusedLinks);
     }
@@ -223,8 +234,10 @@ public final class Links {
 
     private Link attach(Channel channel, Handshake handshake, Link.Listener listener) {
         transport.limitSilence(channel, MAX_SILENCE_MS);
-        var link = new Link(channel, handshake, new FrameReader(scratch, arrivals), listener);
+        var link = new Link(channel, handshake, new FrameReader(buffers.frame, arrivals), listener);
+        channel.config().setRecvByteBufAllocator(buffers.reads(link::hasTakenOverTls));
         channel.pipeline().addLast(link);
+        renewal.track(link, channel);
         return link;
     }
 
@@ -234,6 +247,14 @@ public final class Links {
 
     /** What the two ends do alike. */
     private abstract class End implements Link.Listener {
+        abstract void opened(Link link);
+
+        @Override
+        public final void established(Link link) {
+            transport.loop().execute(() -> link.takeOverTls(buffers));
+            opened(link);
+        }
+
         @Override
         public final void received(int node, byte[] batch, int length) {
             peers[node].used();
@@ -271,7 +292,7 @@ public final class Links {
 
     private final class Acceptor extends End {
         @Override
-        public void established(Link link) {
+        void opened(Link link) {
             strangers.remove(link);
             peers[link.peer()].accept(link);
         }
@@ -298,7 +319,7 @@ public final class Links {
         }
 
         @Override
-        public void established(Link link) {
+        void opened(Link link) {
             settled = true;
             peers[node].dialSucceeded(link);
         }

@@ -1,5 +1,6 @@
 package dev.stillframe.server.net;
 
+import dev.stillframe.cluster.PemFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,10 +13,13 @@ import java.io.IOException;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a client's bytes through BoringSSL. Netty's {@code SslHandler} would answer a client's {@code close_notify} by
@@ -35,7 +39,7 @@ final class ClientTls extends ChannelDuplexHandler {
     /** For session tickets and key updates, which BoringSSL sends with the next data. */
     private static final int TICKET_BYTES = 1 << 10;
 
-    /** The native objects that all connections share. They last as long as the process. */
+    /** The native objects that all connections share. They last as long as the process, rotated or not. */
     record Identity(long context, long chain, long key) {}
 
     private final Identity identity;
@@ -45,13 +49,18 @@ final class ClientTls extends ChannelDuplexHandler {
 
     private long bio;
     private boolean inputEnded;
+    private @Nullable Future<?> handshakeTimeout;
 
     ClientTls(Identity identity) {
         this.identity = identity;
     }
 
-    static Identity identity(Path key, Path certificate) throws IOException {
+    static Identity identity(PrivateKey key, X509Certificate certificate) throws IOException {
+        long chain = 0;
+        long parsedKey = 0;
         try {
+            chain = parse(PemFile.text(certificate), SSL::parseX509Chain);
+            parsedKey = parse(PemFile.text(key), bio -> SSL.parsePrivateKey(bio, null));
             long context = SSLContext.make(SSL.SSL_PROTOCOL_TLSV1_3, SSL.SSL_MODE_SERVER);
             SSLContext.setOptions(
                     context,
@@ -60,20 +69,29 @@ final class ClientTls extends ChannelDuplexHandler {
                             | SSL.SSL_OP_NO_TLSv1
                             | SSL.SSL_OP_NO_TLSv1_1
                             | SSL.SSL_OP_NO_TLSv1_2);
-            long certificateText = load(certificate);
-            long keyText = load(key);
-            var identity =
-                    new Identity(context, SSL.parseX509Chain(certificateText), SSL.parsePrivateKey(keyText, null));
-            SSL.freeBIO(certificateText);
-            SSL.freeBIO(keyText);
-            return identity;
+            return new Identity(context, chain, parsedKey);
         } catch (Exception e) {
+            SSL.freeX509Chain(chain);
+            SSL.freePrivateKey(parsedKey);
             throw new IOException(e.getMessage(), e);
         }
     }
 
-    private static long load(Path file) throws Exception {
-        byte[] text = Files.readAllBytes(file);
+    private interface Parser {
+        long parse(long bio) throws Exception;
+    }
+
+    private static long parse(String pem, Parser parser) throws Exception {
+        long bio = load(pem);
+        try {
+            return parser.parse(bio);
+        } finally {
+            SSL.freeBIO(bio);
+        }
+    }
+
+    private static long load(String pem) throws Exception {
+        byte[] text = pem.getBytes(StandardCharsets.US_ASCII);
         ByteBuffer direct = ByteBuffer.allocateDirect(text.length).put(text);
         try {
             long bio = SSL.newMemBIO();
@@ -89,7 +107,7 @@ final class ClientTls extends ChannelDuplexHandler {
         ssl = SSL.newSSL(identity.context(), true);
         SSL.setKeyMaterial(ssl, identity.chain(), identity.key());
         bio = SSL.bioNewByteBuffer(ssl, OWN_BYTES);
-        var timeout = channel.executor()
+        handshakeTimeout = channel.executor()
                 .schedule(
                         () -> {
                             if (ssl != 0 && SSL.isInInit(ssl) != 0) {
@@ -98,7 +116,16 @@ final class ClientTls extends ChannelDuplexHandler {
                         },
                         HANDSHAKE_TIMEOUT_S,
                         TimeUnit.SECONDS);
-        channel.channel().closeFuture().addListener(_ -> timeout.cancel(false));
+    }
+
+    /** The connection has closed, or has been answered and goes to another thread. */
+    @Override
+    public void channelUnregistered(ChannelHandlerContext channel) {
+        if (handshakeTimeout != null) {
+            handshakeTimeout.cancel(false);
+            handshakeTimeout = null;
+        }
+        channel.fireChannelUnregistered();
     }
 
     @Override
@@ -180,7 +207,10 @@ final class ClientTls extends ChannelDuplexHandler {
         return out;
     }
 
-    /** It does not wait for the {@code close_notify} to leave, since a stalled client must not hold on to its buffers. */
+    /**
+     * The last reply's listener calls this inside a flush, where Netty starts no other, so the channel closes once that has
+     * ended. It waits no longer for the {@code close_notify}, since a stalled client must not hold on to its buffers.
+     */
     @Override
     public void close(ChannelHandlerContext channel, ChannelPromise promise) {
         if (ssl != 0 && SSL.isInInit(ssl) == 0) {
@@ -188,7 +218,7 @@ final class ClientTls extends ChannelDuplexHandler {
             SSL.clearError();
             sendOwn(channel);
         }
-        channel.close(promise);
+        channel.executor().execute(() -> channel.flush().close(promise));
     }
 
     private void sendOwn(ChannelHandlerContext channel) {

@@ -17,6 +17,7 @@ import io.netty.util.concurrent.Promise;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,17 +44,33 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
         owner = thread;
     }
 
-    /** Waits this long at most for an event, and then handles those that have come. */
-    public void run(long waitNanos) {
+    /** Waits this long at most for an event, and then handles those that have come. Returns whether any was a task. */
+    public boolean run(long waitNanos) {
         if (!inEventLoop()) {
             throw new IllegalStateException("only " + owner.getName() + " may poll this loop");
         }
         wait.nanos = waitNanos;
+        wait.beganNanos = waitNanos > 0 ? System.nanoTime() : 0;
         sockets.run(wait);
         fetchFromScheduledTaskQueue(tasks);
+        boolean tasked = false;
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            tasked = true;
             safeExecute(task);
         }
+        return tasked;
+    }
+
+    /** Sleeps through any events. */
+    public void pause(long nanos) {
+        long beganNanos = System.nanoTime();
+        LockSupport.parkNanos(nanos);
+        wait.totalNanos += System.nanoTime() - beganNanos;
+    }
+
+    /** How long it has waited or paused, in all. */
+    public long waitedNanos() {
+        return wait.totalNanos;
     }
 
     public void runNow() {
@@ -181,6 +198,18 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
     /** How long one poll may block. */
     private final class Wait implements IoHandlerContext {
         long nanos;
+        long beganNanos;
+        long totalNanos;
+
+        @Override
+        public boolean shouldReportActiveIoTime() {
+            return nanos > 0;
+        }
+
+        @Override
+        public void reportActiveIoTime(long activeNanos) {
+            totalNanos += System.nanoTime() - beganNanos - activeNanos;
+        }
 
         @Override
         public boolean canBlock() {

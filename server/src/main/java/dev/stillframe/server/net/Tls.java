@@ -12,6 +12,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
@@ -35,6 +36,49 @@ public sealed interface Tls {
     /** The peer must show a certificate from the cluster's authority, for its own host. */
     default void dial(Channel channel, Member peer) {}
 
+    /** Whether a peer that the earlier one let in might now be refused. */
+    default boolean trustsLessThan(Tls earlier) {
+        return false;
+    }
+
+    /** It will make no more links. Those that it has made go on. */
+    default void release() {}
+
+    /** Passes each new connection to the latest certificates. Only the thread that makes links may replace them. */
+    final class Latest implements Tls {
+        private volatile Tls tls;
+
+        public Latest(Tls first) {
+            tls = first;
+        }
+
+        public void replace(Tls later) {
+            Tls earlier = tls;
+            tls = later;
+            earlier.release();
+        }
+
+        @Override
+        public String name() {
+            return tls.name();
+        }
+
+        @Override
+        public void acceptClient(Channel channel) {
+            tls.acceptClient(channel);
+        }
+
+        @Override
+        public void acceptPeer(Channel channel) {
+            tls.acceptPeer(channel);
+        }
+
+        @Override
+        public void dial(Channel channel, Member peer) {
+            tls.dial(channel, peer);
+        }
+    }
+
     /** Plain TCP, for loopback. */
     record Off() implements Tls {
         @Override
@@ -44,30 +88,33 @@ public sealed interface Tls {
     }
 
     /** BoringSSL, or the JDK's slower engine on a platform that lacks it. */
-    record On(Function<Channel, ChannelHandler> http, SslContext acceptor, SslContext dialler) implements Tls {
+    record On(Function<Channel, ChannelHandler> http, SslContext acceptor, SslContext dialler, Trust trust)
+            implements Tls {
         private static On load(NodeFolder folder) {
             try {
                 // Given files, Netty would load all of Bouncy Castle's provider to parse them.
                 PrivateKey key = PemFile.privateKey(folder.tlsKey());
                 X509Certificate own = PemFile.certificate(folder.tlsCertificate());
-                X509Certificate authority = PemFile.certificate(folder.authorityCertificate());
+                Trust trust = Trust.of(folder, own);
                 return new On(
                         OpenSsl.isAvailable()
-                                ? boringSsl(folder)
-                                : jdk(build(SslContextBuilder.forServer(key, own), authority)),
-                        build(SslContextBuilder.forServer(key, own).clientAuth(ClientAuth.REQUIRE), authority),
+                                ? boringSsl(key, own)
+                                : jdk(build(SslContextBuilder.forServer(key, own), trust)),
+                        build(SslContextBuilder.forServer(key, own).clientAuth(ClientAuth.REQUIRE), trust),
                         build(
                                 SslContextBuilder.forClient()
                                         .keyManager(key, own)
                                         .endpointIdentificationAlgorithm("HTTPS"),
-                                authority));
+                                trust),
+                        trust);
             } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
                 throw ClusterException.of("cannot load the TLS key and certificates in " + folder.path(), e);
             }
         }
 
-        private static Function<Channel, ChannelHandler> boringSsl(NodeFolder folder) throws IOException {
-            var identity = ClientTls.identity(folder.tlsKey(), folder.tlsCertificate());
+        private static Function<Channel, ChannelHandler> boringSsl(PrivateKey key, X509Certificate own)
+                throws IOException {
+            var identity = ClientTls.identity(key, own);
             return _ -> new ClientTls(identity);
         }
 
@@ -75,16 +122,27 @@ public sealed interface Tls {
             return channel -> impatient(context.newHandler(channel.alloc()));
         }
 
-        private static SslContext build(SslContextBuilder builder, X509Certificate authority) throws SSLException {
+        private static SslContext build(SslContextBuilder builder, Trust trust) throws SSLException {
             return builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
                     .protocols("TLSv1.3")
-                    .trustManager(authority)
+                    .trustManager(trust.authorities())
                     .build();
         }
 
         @Override
         public String name() {
             return OpenSsl.isAvailable() ? OpenSsl.versionString() : "JDK";
+        }
+
+        @Override
+        public boolean trustsLessThan(Tls earlier) {
+            return earlier instanceof On on && trust.isNarrowerThan(on.trust);
+        }
+
+        @Override
+        public void release() {
+            ReferenceCountUtil.release(acceptor);
+            ReferenceCountUtil.release(dialler);
         }
 
         @Override
@@ -102,7 +160,8 @@ public sealed interface Tls {
             add(channel, dialler.newHandler(channel.alloc(), peer.host(), peer.linkPort()));
         }
 
-        private static void add(Channel channel, SslHandler handler) {
+        private void add(Channel channel, SslHandler handler) {
+            trust.watch(handler, channel);
             channel.pipeline().addFirst(impatient(handler));
         }
 

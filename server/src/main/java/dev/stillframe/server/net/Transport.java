@@ -44,11 +44,17 @@ public final class Transport {
     private final PolledLoop loop = new PolledLoop(epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     private final ByteBufAllocator buffers =
             new PooledByteBufAllocator(true, 1, 1, PAGE_BYTES, PAGES_PER_CHUNK_LOG2, 64, 16, true);
+    private final HotBuffers hotBuffers = new HotBuffers(buffers, READ_BYTES);
     private final RecvByteBufAllocator readBuffers =
             new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_PER_POLL);
 
     public PolledLoop loop() {
         return loop;
+    }
+
+    /** For channels whose buffers are mostly let go at once. Only the loop's thread may take from it. */
+    public ByteBufAllocator hotBuffers() {
+        return hotBuffers;
     }
 
     public String name() {
@@ -88,6 +94,18 @@ public final class Transport {
     public void adopt(Channel channel, Consumer<Channel> setUp) {
         channel.pipeline().addLast(initializer(setUp));
         var _ = loop.register(channel);
+    }
+
+    /**
+     * Takes a connection from another transport, in a task of that one's loop, so that nothing more is read there.
+     * {@code arrived} runs on this one's thread, before any event of the connection.
+     */
+    public void takeOver(Channel channel, Runnable arrived) {
+        var _ = channel.deregister()
+                .addListener(_ -> loop.execute(() -> {
+                    var _ = loop.register(channel);
+                    arrived.run();
+                }));
     }
 
     /** The address must be resolved already, because a look-up here would block the loop. */

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Access {
     private static final String BEARER = "Bearer ";
 
-    /** Whoever can reach a keyless cluster can read all that its services expose, so proofs are allowed. */
+    /** Whoever can reach a keyless cluster may call what its services expose, and sees no more than they answer. */
     private static final ClientKey ANONYMOUS =
-            new ClientKey(Request.ANONYMOUS, new byte[0], false, true, false, List.of());
+            new ClientKey(Request.ANONYMOUS, new byte[0], false, false, false, List.of());
 
     private final boolean keyless;
     private final OriginGuard origins = new OriginGuard();
@@ -97,6 +98,11 @@ public final class Access {
                 ? null
                 : Reply.failure(
                         Code.UNAUTHORIZED, "the key '" + caller.name() + "' may call only " + caller.services());
+    }
+
+    /** The services and shards that a key may call, which are the only ones that a report may name to it. */
+    static Predicate<String> namesOpenTo(ClientKey caller, Catalog catalog) {
+        return name -> caller.mayCall(name) || caller.mayCall(catalog.serviceNameOf(name));
     }
 
     static Refusal forbidden(String message) {

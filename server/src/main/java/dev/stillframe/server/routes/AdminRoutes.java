@@ -7,11 +7,14 @@ import static dev.stillframe.server.routes.Heads.post;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.core.across.message.Triage;
+import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
@@ -19,8 +22,6 @@ import dev.stillframe.server.http.Route;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -61,12 +62,15 @@ public final class AdminRoutes {
             case "/v1/admin/messages/retry" -> triage(head, Triage.Verb.RETRY);
             case "/v1/admin/messages/drop" -> triage(head, Triage.Verb.DROP);
             case "/v1/admin/messages/skip" -> triage(head, Triage.Verb.SKIP);
+            case "/v1/admin/messages/list_timers" -> timers(head, Triage.Verb.LIST_TIMERS);
+            case "/v1/admin/messages/cancel_timers" -> timers(head, Triage.Verb.CANCEL_TIMERS);
             case "/v1/admin/pin" -> ofVoter(pin(head));
             case "/v1/admin/pinned" -> ofVoter(pinned(head));
             case "/v1/admin/move" -> move(head);
-            case "/v1/admin/shard-keys" -> toLeader(head, Command.SurveyKeys::new);
+            case "/v1/admin/shards" -> toLeader(head, Command.DescribeShards::new);
             case "/v1/admin/reshard" -> reshard(head);
-            case "/v1/admin/retire" -> toLeader(head, _ -> new Command.RetireGroup());
+            case "/v1/admin/retire" -> retire(head);
+            case "/v1/admin/epoch" -> proposeEpoch(head);
             case "/v1/admin/roster" ->
                 post(head, new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
             case "/v1/admin/founding" ->
@@ -119,34 +123,67 @@ public final class AdminRoutes {
         return toLeader(head, name -> new Command.Messages(new Triage(verb, name)));
     }
 
+    /** A leader of 0.2.0 could not read the command. */
+    private Route timers(HttpRequest head, Triage.Verb verb) {
+        return toLeader(head, Version.THIRD, query -> new Command.Messages(new Triage(verb, query)));
+    }
+
     private Route move(HttpRequest head) {
-        int to = (int) parameter(head, "to", 0, Integer.MAX_VALUE);
+        int to = (int) parameter(head, "to", 0, Topology.MOST_GROUPS - 1);
         return toLeader(head, shard -> new Command.MoveShard(shard, to));
     }
 
-    /** The body is the service's name, and a line {@code TABLE=PART} for each table that has rows. */
     private Route reshard(HttpRequest head) {
         int shards = (int) parameter(head, "shards", 1, Homes.MOST_SHARDS);
-        return toLeader(head, body -> {
-            SortedMap<String, String> keys = new TreeMap<>();
-            body.lines()
-                    .skip(1)
-                    .filter(line -> line.contains("="))
-                    .forEach(line -> keys.put(
-                            line.substring(0, line.lastIndexOf('=')), line.substring(line.lastIndexOf('=') + 1)));
-            return new Command.ReshardService(body.lines().findFirst().orElse(""), shards, keys);
-        });
+        return toLeader(head, service -> new Command.ReshardService(service, shards));
+    }
+
+    private Route retire(HttpRequest head) {
+        long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE, Retirement.ANY_EPOCH);
+        Route route = toLeader(head, _ -> new Command.RetireGroup(epoch));
+        return epoch == Retirement.ANY_EPOCH ? route : ofThirdVersion(route);
+    }
+
+    private Route proposeEpoch(HttpRequest head) {
+        long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE);
+        Route route = toLeader(head, change -> new Command.ProposeEpoch(epoch, change));
+        return ofThirdVersion(new Route(ROSTER_BYTES, "4 MiB", route.handler()));
+    }
+
+    /** A leader of release 0.2.0 could not read the command. */
+    private Route ofThirdVersion(Route route) {
+        return new Route(
+                route.maxBodyBytes(),
+                route.bodyLimit(),
+                (body, done) -> replica.run(it -> {
+                    if (it.footing().topology().version() >= Version.THIRD) {
+                        route.handler().handle(body, done);
+                    } else {
+                        done.accept(
+                                Reply.failure(Code.UNAVAILABLE, "this node has yet to hear of `stillframe upgrade`"));
+                    }
+                }));
     }
 
     /** Makes a command of the body, for the leader of the group that the query names. */
     private Route toLeader(HttpRequest head, Function<String, Command> command) {
-        int group = (int) parameter(head, "group", 0, Integer.MAX_VALUE);
+        return toLeader(head, 0, command);
+    }
+
+    private Route toLeader(HttpRequest head, int leastVersion, Function<String, Command> command) {
+        int group = (int) parameter(head, "group", 0, Topology.MOST_GROUPS - 1);
         return post(
                 head,
-                Route.withSmallBody((body, done) -> replica.run(it -> it.administer(
-                        group,
-                        command.apply(new String(body, StandardCharsets.UTF_8)),
-                        response -> done.accept(Reply.of(response))))));
+                Route.withSmallBody((body, done) -> replica.run(it -> {
+                    if (it.footing().topology().version() < leastVersion) {
+                        done.accept(Reply.of(new Failure(Code.BAD_REQUEST, "first run `stillframe upgrade`")));
+                    } else {
+                        it.administer(
+                                group,
+                                command.apply(new String(body, StandardCharsets.UTF_8)),
+                                response -> done.accept(Reply.of(response)));
+                    }
+                })));
     }
 
     private Route pin(HttpRequest head) {

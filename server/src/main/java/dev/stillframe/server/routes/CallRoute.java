@@ -4,6 +4,7 @@ import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.reads.read.Intake;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
@@ -35,7 +36,7 @@ final class CallRoute {
     private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
 
     /** Made once, since an overloaded node sends little else. */
-    private static final Reply TOO_BUSY = Reply.of(HttpLane.TOO_BUSY);
+    private static final Reply TOO_BUSY = Reply.of(Intake.TOO_BUSY);
 
     private final ReplicaGuard replica;
     private final FailureLog failures;
@@ -111,7 +112,7 @@ final class CallRoute {
                     request,
                     parsed -> crossing.ask(answer -> replica.run(it -> it.submit(request, parsed, answer)), answered));
         } else {
-            lane.read(request, arrivedNanos, answered);
+            lane.read(request, answered);
         }
     }
 
@@ -124,7 +125,7 @@ final class CallRoute {
                 lane.stats().failed(service, failure.code());
             }
         }
-        Reply reply = response.equals(HttpLane.TOO_BUSY) ? TOO_BUSY : Reply.of(shownTo(caller, request, response));
+        Reply reply = response.equals(Intake.TOO_BUSY) ? TOO_BUSY : Reply.of(shownTo(caller, request, response));
         return context == null ? reply : reply.withHeaders(Map.of(TRACEPARENT.toString(), context.header()));
     }
 
@@ -174,8 +175,11 @@ final class CallRoute {
     }
 
     private static @Nullable String single(HttpHeaders headers, AsciiString name) {
+        if (!headers.contains(name)) {
+            return null;
+        }
         Iterator<String> values = headers.valueStringIterator(name);
-        String value = values.hasNext() ? values.next() : null;
+        String value = values.next();
         if (values.hasNext()) {
             throw bad(name, "must be given once");
         }

@@ -4,15 +4,11 @@ import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.http.Reply;
-import dev.stillframe.server.lane.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
-import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.InfoSnapshot.InfoDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -21,8 +17,7 @@ import io.prometheus.metrics.model.snapshots.PrometheusNaming;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.DoubleStream;
+import java.util.function.Predicate;
 
 /** The body of {@code /metrics}. */
 final class PrometheusText {
@@ -30,13 +25,13 @@ final class PrometheusText {
 
     private PrometheusText() {}
 
-    static Reply render(Reading reading, ProcessUsage usage) throws IOException {
+    /** {@code shown} picks the services and shards that it may name. */
+    static Reply render(Reading reading, Predicate<String> shown, ProcessUsage usage) throws IOException {
         var text = new PrometheusText();
         text.add(reading);
         text.add(usage);
-        ServiceMetrics.of(reading).forEach(text.metrics::metricSnapshot);
-        text.histogram("stillframe_read_seconds", "reads", reading.calls().reads());
-        text.histogram("stillframe_update_seconds", "updates", reading.calls().updates());
+        ServiceMetrics.of(reading, shown).forEach(text.metrics::metricSnapshot);
+        reading.calls().times().forEach(times -> text.metrics.metricSnapshot(times.collect()));
         var writer = PrometheusTextFormatWriter.create();
         var bytes = new ByteArrayOutputStream();
         writer.write(bytes, text.metrics.build());
@@ -70,7 +65,7 @@ final class PrometheusText {
         gauge(
                 "stillframe_groups",
                 "the groups that the cluster has",
-                reading.footing().topology().groups());
+                reading.footing().topology().groupCount());
         gauge("stillframe_term", "the Raft term", (double) status.term());
         gauge("stillframe_height", "the newest certified height", (double) status.height());
         gauge("stillframe_lag_seconds", "how far that height is behind the cluster clock", status.lagMs() / 1e3);
@@ -80,8 +75,7 @@ final class PrometheusText {
                 status.warnings().size());
         status.gauges().forEach((name, value) -> gauge("stillframe_" + name, name.replace('_', ' '), (double) value));
         reading.counters().forEach((it, count) -> counter("stillframe_" + it.label(), it.meaning(), (double) count));
-        counters("stillframe_failures", "calls that failed", "code", reading.failures(), Code::label);
-        counters("stillframe_service_calls", "calls run here", "service", status.serviceCalls(), Function.identity());
+        failures(reading.failures());
     }
 
     private void add(ProcessUsage usage) {
@@ -91,21 +85,6 @@ final class PrometheusText {
         gauge("process_resident_memory_bytes", "the memory held now", (double) usage.rssBytes());
         gauge("process_open_fds", "open file descriptors", (double) usage.openDescriptors());
         gauge("jvm_heap_used_bytes", "heap in use, garbage included", (double) usage.heapUsedBytes());
-    }
-
-    private void histogram(String name, String calls, Histogram times) {
-        double[] bounds = DoubleStream.concat(
-                        Histogram.BOUNDS_MICROS.stream().mapToDouble(micros -> micros / 1e6),
-                        DoubleStream.of(Double.POSITIVE_INFINITY))
-                .toArray();
-        metrics.metricSnapshot(HistogramSnapshot.builder()
-                .name(name)
-                .help("time from arrival to reply, of clients' " + calls + " that were not refused as overloaded")
-                .dataPoint(HistogramDataPointSnapshot.builder()
-                        .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, times.counts()))
-                        .sum(times.sumMicros() / 1e6)
-                        .build())
-                .build());
     }
 
     private void gauge(String name, String help, double value) {
@@ -124,10 +103,11 @@ final class PrometheusText {
                 .build());
     }
 
-    private <K> void counters(String name, String help, String label, Map<K, Long> counts, Function<K, String> text) {
-        CounterSnapshot.Builder family = CounterSnapshot.builder().name(name).help(help);
-        counts.forEach((key, count) -> family.dataPoint(CounterDataPointSnapshot.builder()
-                .labels(Labels.of(label, text.apply(key)))
+    private void failures(Map<Code, Long> counts) {
+        CounterSnapshot.Builder family =
+                CounterSnapshot.builder().name("stillframe_failures").help("calls that failed");
+        counts.forEach((code, count) -> family.dataPoint(CounterDataPointSnapshot.builder()
+                .labels(Labels.of("code", code.label()))
                 .value((double) count)
                 .build()));
         metrics.metricSnapshot(family.build());

@@ -29,8 +29,7 @@ record Reading(
         }
         var failures = new EnumMap<Code, Long>(Code.class);
         for (Code code : Code.values()) {
-            failures.put(
-                    code, replica.counters().failures(code) + calls.refusals().getOrDefault(code, 0L));
+            failures.put(code, replica.counters().failures(code));
         }
         Status live = replica.status();
         var gauges = new TreeMap<>(live.gauges());

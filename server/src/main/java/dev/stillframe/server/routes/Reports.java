@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** What a node tells about itself and its cluster. Its thread only takes the facts; they are written {@link Aside}. */
@@ -53,8 +54,11 @@ public final class Reports {
         read(reading -> aside.reply(() -> StatusJson.render(reading, ProcessUsage.measure(data)), done));
     }
 
-    void metrics(Consumer<Reply> done) {
-        read(reading -> aside.reply(() -> PrometheusText.render(reading, ProcessUsage.measure(data)), done));
+    void metrics(ClientKey caller, Consumer<Reply> done) {
+        replica.run(it -> {
+            Predicate<String> shown = Access.namesOpenTo(caller, it.catalog());
+            read(reading -> aside.reply(() -> PrometheusText.render(reading, shown, ProcessUsage.measure(data)), done));
+        });
     }
 
     void openApi(ClientKey caller, Consumer<Reply> done) {
@@ -81,16 +85,16 @@ public final class Reports {
         aside.reply(() -> new Site(Reports.class.getClassLoader(), "console").file(name), done);
     }
 
-    void survey(Consumer<Reply> done) {
+    void survey(boolean admin, Consumer<Reply> done) {
         replica.run(it -> it.survey().poll());
-        var _ = loop.schedule(() -> endSurvey(done), SURVEY_WAIT_MS, TimeUnit.MILLISECONDS);
+        var _ = loop.schedule(() -> endSurvey(admin, done), SURVEY_WAIT_MS, TimeUnit.MILLISECONDS);
     }
 
-    private void endSurvey(Consumer<Reply> done) {
+    private void endSurvey(boolean admin, Consumer<Reply> done) {
         replica.run(it -> {
             Catalog catalog = it.catalog();
             Map<Integer, Vitals> answers = it.survey().answers();
-            aside.reply(() -> SurveyJson.render(config.get(), id, catalog, answers), done);
+            aside.reply(() -> SurveyJson.render(config.get(), id, catalog, answers, admin), done);
         });
     }
 

@@ -89,13 +89,14 @@ public final class Routes implements Function<HttpRequest, Route> {
     }
 
     private Route metrics(HttpRequest head) {
-        access.caller(head.headers());
-        return get(head, (_, done) -> reports.metrics(done));
+        ClientKey caller = access.caller(head.headers());
+        return get(head, (_, done) -> reports.metrics(caller, done));
     }
 
     private Route survey(HttpRequest head) {
         access.requireAdminUnlessKeyless(head.headers());
-        return get(head, (_, done) -> reports.survey(done));
+        boolean admin = access.caller(head.headers()).admin();
+        return get(head, (_, done) -> reports.survey(admin, done));
     }
 
     private Route openApi(HttpRequest head) {

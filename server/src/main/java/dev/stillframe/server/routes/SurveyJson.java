@@ -11,15 +11,22 @@ import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.survey.Vitals;
 import dev.stillframe.server.http.Reply;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /** The body of {@code /v1/survey}. */
 final class SurveyJson {
+    private static final List<String> WITHHELD = List.of("it has warnings, which `stillframe status` shows");
+
     private SurveyJson() {}
 
-    static Reply render(ClusterConfig config, String self, Catalog catalog, Map<Integer, Vitals> answers) {
+    /** A warning can quote a service's exception, and so its rows. Only the admin is shown their text. */
+    static Reply render(ClusterConfig config, String self, Catalog catalog, Map<Integer, Vitals> heard, boolean admin) {
+        Map<Integer, Vitals> answers = new HashMap<>(heard);
+        answers.replaceAll(
+                (_, vitals) -> admin || vitals.warnings().isEmpty() ? vitals : vitals.withWarnings(WITHHELD));
         return Reply.json(Json.object(out -> {
             out.writeStringField("node", self);
             out.writeObjectFieldStart("applications");

@@ -38,7 +38,7 @@ class HttpServerTest {
     private final InetSocketAddress address =
             new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.find(1));
     private final HttpServer server = new HttpServer(transport, new Tls.Off(), budget, this::route);
-    private final HttpListener listener = new HttpListener(address, List.of(server), budget);
+    private final HttpListener listener = new HttpListener(address, List.of(server), () -> 1, budget);
     private final List<Runnable> held = new ArrayList<>();
     private int echoes;
 
@@ -316,7 +316,7 @@ class HttpServerTest {
     }
 
     private long gauge(String name) {
-        return server.gauges().get(name);
+        return listener.gauges().get(name);
     }
 
     private void until(BooleanSupplier condition) {

@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.MemoryDisk;
+import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.core.updates.submit.Parsed;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.Reply;
@@ -24,16 +29,18 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Real threads and sockets around an engine whose reads can hang. The test's thread plays the replica's. */
+/** Real threads and sockets around a replica with no application, whose parser of updates hangs. The test's thread plays the replica's. */
 class LanesTest {
     private static final int ROOM_BYTES = 3 << 20;
 
@@ -42,30 +49,47 @@ class LanesTest {
     private final List<String> runs = new CopyOnWriteArrayList<>();
     private final List<Thread> stuck = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
+    private final Queue<Runnable> jobs = new ArrayDeque<>();
+    private Replica replica;
     private Lanes lanes;
     private volatile boolean released;
 
-    private void start(int count, long deadlineMs) {
+    private void start(int count) throws IOException {
+        var limits = Limits.DEFAULTS.with(Limit.UPDATE_DEADLINE_MS, 200);
+        replica = Replica.start(
+                new Settings(new Topology(1, 1), 0, limits, new byte[32], new byte[32], 256 << 20), new LoneHost());
         var setup = new Lanes.Setup(
                 new Tls.Off(),
-                Limits.DEFAULTS.with(Limit.READ_DEADLINE_MS, deadlineMs),
+                replica,
+                () -> {},
                 lane -> head -> new Route(
                         ROOM_BYTES, "a few MiB", handler(lane, head.uri().substring(1))),
-                _ -> new Hanging(),
-                _ -> new Hanging());
+                this::hang,
+                stuck::add);
         lanes = new Lanes(count, address, new HttpBudget(100, ROOM_BYTES), setup);
     }
 
     private static Route.Handler handler(HttpLane lane, String method) {
-        if (method.equals("update")) {
-            return (body, done) -> lane.parse(
-                    Request.update("service", method, body, null),
-                    parsed -> done.accept(Reply.json("parsed: " + parsed)));
+        return (body, done) -> {
+            switch (method) {
+                case "update" ->
+                    lane.parse(
+                            Request.update("service", method, body, null),
+                            parsed -> done.accept(Reply.json("parsed: " + parsed)));
+                case "thread" ->
+                    done.accept(Reply.json("<" + Thread.currentThread().getName() + ">"));
+                default ->
+                    lane.read(Request.read("service", method, body, null), response -> done.accept(Reply.of(response)));
+            }
+        };
+    }
+
+    private Parsed hang(Request update) {
+        runs.add(update.method());
+        while (!released) {
+            Thread.onSpinWait();
         }
-        return (body, done) -> lane.read(
-                Request.read("service", method, body, null),
-                System.nanoTime(),
-                response -> done.accept(Reply.of(response)));
+        return null;
     }
 
     @AfterEach
@@ -80,63 +104,25 @@ class LanesTest {
     }
 
     @Test
-    void aLanesOtherClientsGoOnWhileOneReadHangs() {
-        start(1, 30_000);
+    void aLanesOtherClientsGoOnWhileItsThreadHangs() throws IOException {
+        start(1);
         var bystander = new Client();
-        var slow = new Client().send("hang", "<slow>");
-        until(() -> runs.contains("<slow>"));
+        new Client().send("update", "");
+        until(() -> !runs.isEmpty());
 
-        assertThat(bystander.send("echo", "<other>").await("<other>")).contains("200 OK");
+        bystander.send("thread", "").await("<lane-0>");
+        bystander.send("read", "{}").await("error");
 
-        released = true;
-        assertThat(slow.await("<slow>")).contains("200 OK");
-        until(() -> lanes.gauges().get("slow_reads") == 0);
-        assertThat(stuck).isEmpty();
-        assertThat(runs).containsOnlyOnce("<slow>");
-    }
-
-    @Test
-    void aReadThatWasWaitingOnTheStuckThreadStartsAgain() {
-        start(1, 30_000);
-        var waiting = new Client().send("wait-once", "<waiting>");
-        until(() -> runs.contains("<waiting>"));
-
-        new Client().send("hang", "<slow>");
-
-        assertThat(waiting.await("<waiting>")).contains("200 OK");
-    }
-
-    @Test
-    void aCallThatHangsIsRefusedForGoodAndCostsOneThreadHoweverOftenItComes() {
-        start(1, 200);
-        var callers = Stream.generate(() -> new Client().send("hang", "<same>"))
-                .limit(5)
-                .toList();
-
-        callers.forEach(caller -> caller.await("over_budget"));
         until(() -> !stuck.isEmpty());
-        new Client().send("hang", "<same>").await("over_budget");
-
-        assertThat(runs).containsOnlyOnce("<same>");
-        assertThat(stuck).hasSize(1);
+        assertThat(replica.status().gauges()).containsEntry("slow_reads", 1L);
         released = true;
-        until(() -> !stuck.getFirst().isAlive());
+        until(() -> !stuck.getFirst().isAlive() && replica.status().gauges().get("slow_reads") == 0);
+        assertThat(stuck).hasSize(1);
     }
 
     @Test
-    void oneMethodCannotTakeEveryThread() {
-        start(1, 200);
-        for (int i = 0; i < 2 * SlowReads.MOST_OF_ONE_METHOD; i++) {
-            new Client().send("hang", "<" + i + ">").await("over_budget");
-        }
-
-        assertThat(runs).hasSize(SlowReads.MOST_OF_ONE_METHOD);
-        new Client().send("echo", "<other>").await("<other>");
-    }
-
-    @Test
-    void anUpdateWhoseArgumentHangsGoesOnUnparsed() {
-        start(1, 200);
+    void anUpdateWhoseArgumentHangsGoesOnUnparsed() throws IOException {
+        start(1);
 
         new Client().send("update", "").await("parsed: null");
         new Client().send("update", "").await("parsed: null");
@@ -145,19 +131,8 @@ class LanesTest {
     }
 
     @Test
-    void newCodeGetsAnotherChance() {
-        start(1, 200);
-        new Client().send("hang", "<same>").await("over_budget");
-
-        lanes.codeChanged();
-        new Client().send("hang", "<same>");
-
-        until(() -> runs.size() == 2);
-    }
-
-    @Test
-    void connectionsAreSpreadEvenly() {
-        start(3, 1_000);
+    void connectionsAreSpreadEvenly() throws IOException {
+        start(3);
         List<String> threads = Stream.generate(
                         () -> new Client().send("thread", "").await(">"))
                 .limit(6)
@@ -169,16 +144,31 @@ class LanesTest {
     }
 
     @Test
-    void lanesShareOneBudgetAndTheLargestHolderPays() {
-        start(2, 1_000);
+    void aLightLoadIsGatheredOnOneLane() throws IOException {
+        start(3);
+        List<Client> three = Stream.generate(Client::new).limit(3).toList();
+
+        until(() -> three.stream().allMatch(client -> {
+            client.received.setLength(0);
+            return client.send("thread", "").await(">").endsWith("<lane-0>");
+        }));
+
+        assertThat(lanes.gauges()).containsEntry("http_connections", 3L);
+    }
+
+    @Test
+    void lanesShareOneBudgetAndTheLargestHolderPays() throws IOException {
+        start(2);
         var large = new Client().write("POST /echo HTTP/1.1\r\nContent-Length: " + ROOM_BYTES + "\r\n\r\n");
         large.write("x".repeat(2_000_000));
         until(() -> lanes.gauges().get("http_buffered_bytes") >= 2_000_000);
 
-        var small = new Client().send("thread", "x".repeat(1_500_000));
+        // Its last byte is held back. A call that ended at once would free its room, and then nobody need pay.
+        var small = new Client().write("POST /thread HTTP/1.1\r\nContent-Length: 1500000\r\n\r\n");
+        small.write("x".repeat(1_499_999));
 
         large.await("overloaded");
-        assertThat(small.await("<lane-1>")).contains("200 OK");
+        assertThat(small.write("x").await("<lane-1>")).contains("200 OK");
     }
 
     private void until(BooleanSupplier condition) {
@@ -187,71 +177,62 @@ class LanesTest {
             if (System.nanoTime() - deadline > 0) {
                 fail("gave up waiting");
             }
-            lanes.watch(System.nanoTime(), stuck::add);
+            for (Runnable job = jobs.poll(); job != null; job = jobs.poll()) {
+                job.run();
+            }
+            replica.turn();
             LockSupport.parkNanos(2_000_000);
         }
     }
 
-    private final class Hanging implements Engine {
-        private final Queue<Runnable> queued = new ArrayDeque<>();
-        private volatile Request running;
+    private final class LoneHost implements Host, Worker {
+        private final Disk disk = new MemoryDisk();
+        private final RandomGenerator random = new SplittableRandom(1);
+        private final long startNanos = System.nanoTime();
 
         @Override
-        public void submit(Request request, long waitedMicros, Consumer<Response> done) {
-            queued.add(() -> run(request, done));
-        }
-
-        private void run(Request request, Consumer<Response> done) {
-            String argument = new String(request.argument(), UTF_8);
-            boolean first = !runs.contains(argument);
-            runs.add(argument);
-            running = request;
-            if (request.method().equals("hang")) {
-                hang();
-            }
-            running = null;
-            String thread = "<" + Thread.currentThread().getName() + ">";
-            if (!(request.method().equals("wait-once") && first)) {
-                done.accept(new Answer((request.method().equals("thread") ? thread : argument).getBytes(UTF_8)));
-            }
+        public long monotonicMicros() {
+            return 1 + (System.nanoTime() - startNanos) / 1000;
         }
 
         @Override
-        public long turn() {
-            for (Runnable read = queued.poll(); read != null; read = queued.poll()) {
-                read.run();
-            }
-            return 1_000;
+        public long wallMicros() {
+            return 1_700_000_000_000_000L + monotonicMicros();
         }
 
         @Override
-        public Parsed parse(Request update) {
-            runs.add(update.method());
-            hang();
-            return new Parsed("service", 0, 0, update.argument(), 0, 0);
-        }
-
-        private void hang() {
-            while (!released) {
-                Thread.onSpinWait();
-            }
+        public RandomGenerator random() {
+            return random;
         }
 
         @Override
-        public int count() {
-            return queued.size();
+        public void send(int node, byte[] batch, int length) {}
+
+        @Override
+        public Disk disk() {
+            return disk;
         }
 
         @Override
-        public Request running() {
-            return running;
+        public Worker logWorker() {
+            return this;
         }
 
         @Override
-        public void retire() {}
+        public Worker bulkWorker() {
+            return this;
+        }
 
         @Override
-        public void close() {}
+        public <T> void submit(Job<T> job, Consumer<T> done) {
+            jobs.add(() -> {
+                try {
+                    done.accept(job.run());
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        }
     }
 
     private final class Client {

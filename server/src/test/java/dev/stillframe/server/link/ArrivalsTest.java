@@ -2,6 +2,7 @@ package dev.stillframe.server.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.cluster.Topology;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -134,7 +135,7 @@ class ArrivalsTest {
         }
 
         private static Handshake.Identity identity(int self) {
-            return new Handshake.Identity(() -> TOPOLOGY, self, new byte[32], new SecureRandom());
+            return new Handshake.Identity(() -> TOPOLOGY, self, () -> Secrets.of(new byte[32]), new SecureRandom());
         }
 
         private static ByteBuf output(EmbeddedChannel channel) {

@@ -3,6 +3,7 @@ package dev.stillframe.server.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
@@ -152,7 +153,7 @@ class LinkFuzzTest {
         }
 
         static Handshake.Identity identity(int self, byte[] secret) {
-            return new Handshake.Identity(() -> TOPOLOGY, self, secret, new SecureRandom());
+            return new Handshake.Identity(() -> TOPOLOGY, self, () -> Secrets.of(secret), new SecureRandom());
         }
 
         static End dialler(byte[] secret) {

@@ -3,18 +3,24 @@ package dev.stillframe.server.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.Member;
+import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.server.net.Polling;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +31,9 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two nodes on real sockets, both run by the test's thread. */
 class LinksTest {
@@ -33,6 +42,7 @@ class LinksTest {
     private final Transport transport = new Transport();
     private final int port = FreePorts.find(2);
     private final ClusterConfig config = configOf(new Topology(1, 2));
+    private Tls tls = new Tls.Off();
     private final Side a = new Side(0);
     private final Side b = new Side(1);
 
@@ -64,6 +74,58 @@ class LinksTest {
         until(() -> !b.batches.isEmpty());
 
         assertThat(Arrays.equals(b.batches.getFirst(), batch)).isTrue();
+    }
+
+    @Test
+    void underTlsSmallBatchesKeepTheirPlaceBehindOneThatFillsTheSocket(@TempDir Path folder) {
+        tls = Tls.of(ClusterPlan.loopback(1, 1, port).withTls().create(folder).node(0));
+        Side sender = new Side(0);
+        Side receiver = new Side(1);
+        receiver.listen();
+        sender.send(1);
+        until(() -> receiver.batches.size() == 1);
+        byte[] large = new byte[12 << 20];
+        new SplittableRandom(1).nextBytes(large);
+        large[0] = 0;
+
+        for (int round = 1; round <= 2; round++) {
+            receiver.batches.clear();
+            sender.send(2);
+            sender.links.send(1, large, large.length);
+            sender.send(3);
+            assertThat(sender.links.gauges().get("link_backlog_bytes")).isPositive();
+            until(() -> receiver.batches.size() == 3);
+
+            assertThat(receiver.batches.stream().map(Arrays::hashCode))
+                    .containsExactly(
+                            Arrays.hashCode(new byte[] {2}), Arrays.hashCode(large), Arrays.hashCode(new byte[] {3}));
+            assertThat(sender.links.gauges().get("link_backlog_bytes")).isZero();
+        }
+    }
+
+    /** Later dials may resume a session, in which no certificate is shown. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCertificateThatWasRotatedAwayIsRefusedAtEveryDial(boolean byTheDialler, @TempDir Path folder)
+            throws IOException {
+        NodeFolder node =
+                ClusterPlan.loopback(1, 1, port).withTls().create(folder).node(0);
+        Tls trusting = Tls.of(node);
+        Files.writeString(node.path().resolve("tls.oldest"), "1");
+        Tls doubting = Tls.of(node);
+        tls = byTheDialler ? doubting : trusting;
+        Side sender = new Side(0);
+        tls = byTheDialler ? trusting : doubting;
+        Side receiver = new Side(1);
+        receiver.listen();
+
+        for (int dial = 0; dial < 4; dial++) {
+            int downs = sender.downs;
+            sender.send(1);
+            until(() -> sender.downs > downs || !receiver.batches.isEmpty());
+        }
+
+        assertThat(receiver.batches).isEmpty();
     }
 
     @Test
@@ -213,7 +275,7 @@ class LinksTest {
     }
 
     private Links linksOf(Membership membership, int self, Executor resolver, Inbox inbox) {
-        return new Links(membership, self, new byte[32], 256 << 20, transport, new Tls.Off(), resolver, inbox);
+        return new Links(membership, self, () -> Secrets.of(new byte[32]), 256 << 20, transport, tls, resolver, inbox);
     }
 
     private void until(BooleanSupplier condition) {

@@ -49,7 +49,7 @@ final class Clients {
         this.onAcknowledged = onAcknowledged;
         arguments = new Arguments(dice, (int) plan.limits().get(Limit.CALL_DEPTH));
         cells = Arguments.ALL_CELLS.subList(
-                0, Math.clamp((long) plan.topology().groups() * dice.between(1, 3), 2, Arguments.ALL_CELLS.size()));
+                0, Math.clamp((long) plan.topology().groupBound() * dice.between(1, 3), 2, Arguments.ALL_CELLS.size()));
         updateChance = dice.oneOf(15, 40, 40, 75) / 100.0;
     }
 

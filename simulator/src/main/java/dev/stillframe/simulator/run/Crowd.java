@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Bursts of overlapping reads, so that nodes are paced, batch their fetches and fill their stores. Each burst
+ * Bursts of overlapping reads, so that nodes batch their fetches and fill their stores. Each burst
  * also changes a row that the reads want.
  */
 final class Crowd {
@@ -39,7 +39,7 @@ final class Crowd {
         this.dice = dice;
         doors = dice.some(
                 cluster.machines(), dice.oneOf(1, 2, 4, cluster.machines().size()));
-        cells = IntStream.range(0, cluster.topology().groups())
+        cells = IntStream.range(0, cluster.topology().groupBound())
                 .mapToObj(group -> Arguments.ALL_CELLS.stream()
                         .filter(cell -> placement.getOrDefault(cell, -1) == group)
                         .findFirst()

@@ -78,10 +78,14 @@ final class DiskDamage {
     }
 
     private boolean isWithinBound(Machine machine, Kind kind) {
-        List<Kind> others = cluster.group(machine.group()).stream()
-                .filter(other -> !other.equals(machine) && damaged.containsKey(other))
-                .map(other -> damaged.get(other))
-                .toList();
+        // A group that has just been removed still runs, but the cluster no longer lists its members.
+        List<Machine> listed = cluster.group(machine.group());
+        List<Kind> others = (listed.isEmpty() ? damaged.keySet() : listed)
+                .stream()
+                        .filter(other -> other.group() == machine.group())
+                        .filter(other -> !other.equals(machine) && damaged.containsKey(other))
+                        .map(other -> damaged.get(other))
+                        .toList();
         int minority = (Math.min(fewestVoting, cluster.topology().voting()) - 1) / 2;
         return others.size() < minority
                 && (kind == Kind.EMPTY || others.stream().allMatch(Kind.EMPTY::equals));

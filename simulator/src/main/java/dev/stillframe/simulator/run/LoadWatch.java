@@ -19,7 +19,6 @@ record LoadWatch(SimulatedCluster cluster, Coverage coverage) {
     private void sample(Machine machine) {
         Map<String, Long> gauges = machine.replica().status().gauges();
         coverage.add("samples", 1);
-        coverage.add("samples_paced", machine.replica().paceMicros() > 0 ? 1 : 0);
         coverage.add("samples_saturated", gauges.getOrDefault("busy_percent", 0L) >= SATURATED_PERCENT ? 1 : 0);
     }
 }

@@ -33,6 +33,7 @@ final class LogWatch implements Observer {
     private final long[] nextHeights;
     private final long[] unseenHeights;
     private final long[] certifiedCounts;
+    private boolean stopped;
 
     LogWatch(SimulatedCluster cluster, Consumer<Violation> violations) {
         this.cluster = cluster;
@@ -69,6 +70,10 @@ final class LogWatch implements Observer {
         return List.copyOf(blocks);
     }
 
+    void stop() {
+        stopped = true;
+    }
+
     private void poll() {
         cluster.machines().stream().filter(Machine::isUp).forEach(this::follow);
         cluster.timeline().after(POLL_MICROS, this::poll);
@@ -86,7 +91,7 @@ final class LogWatch implements Observer {
     }
 
     private void follow(Machine machine) {
-        if (!machine.settings().hasGroup()) {
+        if (stopped || !machine.settings().hasGroup()) {
             return;
         }
         String text = new String(machine.replica().log(nextHeights[machine.node()], POLL_BYTES), UTF_8);

@@ -59,6 +59,10 @@ final class Nemesis implements Observer {
         health.reassess();
     }
 
+    Operator operator() {
+        return operator;
+    }
+
     void onWake(Consumer<Machine> listener) {
         onWake = listener;
     }
@@ -98,7 +102,7 @@ final class Nemesis implements Observer {
             if (!stopped) {
                 List<Integer> groups = cluster.topology().groupNumbers().stream()
                         .filter(group -> group < plan.victims()
-                                || group >= plan.topology().groups())
+                                || group >= plan.topology().groupBound())
                         .toList();
                 inject(dice.pick(plan.faults()), dice.pick(groups));
                 scheduleNext();

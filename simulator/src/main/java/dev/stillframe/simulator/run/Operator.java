@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
- * Changes readers, groups and replicas as the commands do, one change at a time, but waits only for what safety needs. It
+ * Changes readers, groups and replicas as the commands do, at times against a rival, but waits only for what safety needs. It
  * tells one node of each epoch at a time, and the links have to do the rest.
  */
 final class Operator {
@@ -27,6 +27,7 @@ final class Operator {
     private final DiskDamage damage;
     private final Coverage coverage;
     private final Dice dice;
+    private final Proposals register;
     private boolean busy;
     private boolean deploying;
 
@@ -36,6 +37,7 @@ final class Operator {
         this.damage = damage;
         this.coverage = coverage;
         this.dice = dice;
+        this.register = new Proposals(cluster, dice);
     }
 
     boolean isIdle() {
@@ -47,7 +49,7 @@ final class Operator {
         int node = dice.pick(now.nodeNumbers());
         if (!busy) {
             boolean apart = dice.chance(0.4) && now.nodeNumbers().size() < MOST_NODES;
-            take(
+            race(
                     apart ? NextEpoch.addReadersApart(now, 1) : NextEpoch.setReader(now, node, !now.isReader(node)),
                     this::finish);
         }
@@ -70,8 +72,8 @@ final class Operator {
             remove(dice.pick(added));
         } else if (now.nodeNumbers().size() + now.replicas() <= MOST_NODES) {
             cluster.foundGroupsFrom(dice.pick(ready));
-            health.expectNothingOf(now.groups());
-            take(NextEpoch.addGroups(now, 1), () -> equip(now.groups()));
+            health.expectNothingOf(now.groupBound());
+            race(NextEpoch.addGroups(now, 1), () -> equip(now.groupBound()));
         }
     }
 
@@ -79,14 +81,17 @@ final class Operator {
     private void equip(int group) {
         when(() -> isInformed(cluster.leader(0)) && isInformed(cluster.leader(group)), () -> {
             Machine source = cluster.leader(0).orElseThrow();
-            if (applicationsOf(source)
-                    .equals(applicationsOf(cluster.leader(group).orElseThrow()))) {
-                health.expectNothingOf(Topology.NO_GROUP);
-                finish();
-            } else {
-                coverage.add("groups_equipped", 1);
-                cluster.submitEquipment(source.node(), group, _ -> equip(group));
-            }
+            boolean alike = applicationsOf(source)
+                    .equals(applicationsOf(cluster.leader(group).orElseThrow()));
+            coverage.add("groups_equipped", alike ? 0 : 1);
+            cluster.submitEquipment(source.node(), group, response -> {
+                if (response instanceof Answer) {
+                    health.expectNothingOf(Topology.NO_GROUP);
+                    finish();
+                } else {
+                    equip(group);
+                }
+            });
         });
     }
 
@@ -116,11 +121,11 @@ final class Operator {
                         group,
                         new Command.MoveShard(shard.name(), 0),
                         response -> deployIfTold(by, group, response)));
-        cluster.administer(by.node(), group, new Command.RetireGroup(), response -> {
+        cluster.administer(by.node(), group, new Command.RetireGroup(register.epochToRetireIn()), response -> {
             if (response instanceof Answer answer
                     && Json.parse(answer.json()).path("waiting").isEmpty()) {
                 coverage.add("groups_removed", 1);
-                take(NextEpoch.removeGroup(cluster.topology(), group), this::finish);
+                race(NextEpoch.removeGroup(cluster.topology(), group), this::finish);
             } else {
                 cluster.timeline().after(POLL_MICROS, () -> retire(group));
             }
@@ -161,7 +166,7 @@ final class Operator {
                 coverage.add("resizings", 1);
                 finish();
             } else {
-                take(next, () -> stepToward(wanted));
+                register.agree(List.of(next), _ -> take(next, () -> stepToward(wanted)));
             }
         });
     }
@@ -169,6 +174,23 @@ final class Operator {
     private void finish() {
         damage.limitTo(Topology.MOST_REPLICAS);
         busy = false;
+    }
+
+    /** Half the time a second operator proposes another change at the same moment, and the loser gives up. */
+    private void race(Topology own, Runnable then) {
+        busy = true;
+        Topology now = cluster.topology();
+        int node = dice.pick(now.nodeNumbers());
+        Topology rival = NextEpoch.setReader(now, node, !now.isReader(node));
+        register.agree(dice.chance(0.5) ? List.of(own, rival) : List.of(own), agreed -> {
+            if (agreed.equals(own)) {
+                take(own, then);
+            } else {
+                coverage.add("races_lost", 1);
+                health.expectNothingOf(Topology.NO_GROUP);
+                take(agreed, this::finish);
+            }
+        });
     }
 
     private void take(Topology next, Runnable then) {

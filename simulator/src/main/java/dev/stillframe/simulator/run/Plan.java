@@ -56,7 +56,7 @@ public record Plan(
                 limits,
                 dice.oneOf(4 << 20, 16 << 20),
                 dice.some(List.of(Fault.values()), dice.oneOf(1, 2, 3, 4, 6, 10, Fault.values().length)),
-                dice.chance(0.4) ? 1 : topology.groups(),
+                dice.chance(0.4) ? 1 : topology.groupBound(),
                 dice.duration(2_000, 7_000),
                 dice.duration(100, 1_500),
                 dice.duration(10, 80),
@@ -78,7 +78,7 @@ public record Plan(
                 .collect(Collectors.joining(", "));
         return "%d groups of %d and the readers %s, with %d MiB heaps, %s; for %d ms, every %d ms one of %s%s%s"
                 .formatted(
-                        topology.groups(),
+                        topology.groupBound(),
                         topology.replicas(),
                         topology.readers().stream().map(topology::nodeName).toList(),
                         heapBytes >> 20,

@@ -21,16 +21,16 @@ final class ProbeJars {
     static final byte[] FIRST = ApplicationJar.of(Probe.class);
 
     /** Computes the same as the first, so that one model holds across an upgrade. */
-    static final byte[] SECOND = changed("second-version", _ -> new byte[0]);
+    static final byte[] SECOND = changed(FIRST, "second-version", _ -> new byte[0]);
 
     /** Starts a new value with a question mark. Its reads are right, as no certificate could vouch for them. */
-    static final byte[] WRONG = changed(Cell.class.getName().replace('.', '/') + ".class", ProbeJars::spoil);
+    static final byte[] WRONG = changed(FIRST, Cell.class.getName().replace('.', '/') + ".class", ProbeJars::spoil);
 
     private ProbeJars() {}
 
-    private static byte[] changed(String file, UnaryOperator<byte[]> change) {
+    static byte[] changed(byte[] jar, String file, UnaryOperator<byte[]> change) {
         Map<String, byte[]> files = new HashMap<>();
-        try (ZipInputStream in = new ZipInputStream(new ByteArrayInputStream(FIRST))) {
+        try (ZipInputStream in = new ZipInputStream(new ByteArrayInputStream(jar))) {
             for (ZipEntry entry = in.getNextEntry(); entry != null; entry = in.getNextEntry()) {
                 files.put(entry.getName(), in.readAllBytes());
             }

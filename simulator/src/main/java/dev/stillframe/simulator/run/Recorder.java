@@ -27,9 +27,15 @@ final class Recorder {
     private final List<Operation> operations = new ArrayList<>();
     private final Map<Integer, Call> unanswered = new LinkedHashMap<>();
     private int calls;
+    private int provenEvery = Integer.MAX_VALUE;
 
     Recorder(SimulatedCluster cluster) {
         this.cluster = cluster;
+    }
+
+    /** From now on one call in this many asks for a proof, if it is a read. */
+    void proveEvery(int period) {
+        provenEvery = period;
     }
 
     /** {@code call} is given the name of the node. */
@@ -41,8 +47,9 @@ final class Recorder {
         int id = calls++;
         long sentMicros = cluster.timeline().nowMicros();
         unanswered.put(id, call);
-        cluster.trace().note(() -> "call " + id + " is " + call);
-        cluster.submit(machine.node(), request(call), response -> {
+        boolean proof = !call.argument().updates() && (id + 1) % provenEvery == 0;
+        cluster.trace().note(() -> "call " + id + " is " + call + (proof ? ", with a proof" : ""));
+        cluster.submit(machine.node(), request(call, proof), response -> {
             Operation operation =
                     new Operation(call, new Span(sentMicros, cluster.timeline().nowMicros()), reply(response));
             cluster.trace().note(() -> "call " + id + " gets " + operation.reply());
@@ -60,7 +67,7 @@ final class Recorder {
         return List.copyOf(unanswered.values());
     }
 
-    private static Request request(Call call) {
+    private static Request request(Call call, boolean proof) {
         return new Request(
                 call.argument().updates(),
                 call.cell(),
@@ -70,7 +77,7 @@ final class Recorder {
                 (int) (call.deadlineMicros() / 1000),
                 Consistency.valueOf(call.consistency().toUpperCase(Locale.ROOT)),
                 call.idempotencyKey(),
-                false,
+                proof,
                 false,
                 Request.ANONYMOUS,
                 false);

@@ -38,9 +38,12 @@ public final class Run {
     private static final int MOST_DELIVERY_WAITS = 20;
 
     private final Dice dice;
+    private final Dice alarmDice;
     private final Plan plan;
     private final SimulatedCluster cluster;
     private final Recorder recorder;
+    private final Reshardings reshardings;
+    private final Evolutions evolutions;
     private final Coverage coverage = new Coverage();
     private final List<Violation> violations = new ArrayList<>();
     private final List<Violation> excused = new ArrayList<>();
@@ -48,10 +51,13 @@ public final class Run {
 
     private Run(long seed) {
         dice = new Dice(new SplittableRandom(seed));
+        alarmDice = new Dice(new SplittableRandom(~seed));
         plan = Plan.draw(dice.split());
         cluster = new SimulatedCluster(
                 plan.topology(), plan.limits(), plan.heapBytes(), dice.random().nextLong());
         recorder = new Recorder(cluster);
+        evolutions = new Evolutions(cluster, coverage, seed, violations::add);
+        reshardings = new Reshardings(cluster, coverage, seed, violations::add);
         cluster.observe(new Observer() {
             @Override
             public void stopping(Machine machine) {
@@ -69,6 +75,7 @@ public final class Run {
         }
         try {
             run.play();
+            run.violations.addAll(FollowRun.of(seed, run.coverage, trace));
         } catch (GaveUpException e) {
             run.violations.add(new Violation(Rule.RECOVERS, String.valueOf(e.getMessage())));
         } catch (RuntimeException | AssertionError e) {
@@ -84,22 +91,37 @@ public final class Run {
         cluster.awaitReady();
         cluster.deploy(ProbeJars.FIRST, 1);
         Map<String, Integer> placement = cluster.machine(0).replica().status().services();
+        Optional<AlarmClients> alarms = AlarmClients.draw(cluster, coverage, alarmDice);
+        evolutions.deploy();
+        reshardings.deploy();
         LogWatch logs = new LogWatch(cluster, violations::add);
+        TimeWatch time = new TimeWatch(cluster, violations::add);
         Health health = new Health(cluster);
 
         Nemesis nemesis = new Nemesis(cluster, plan, health, coverage, dice.split());
         Clients clients = new Clients(cluster, plan, placement, recorder, dice.split(), nemesis::acknowledged);
 
         nemesis.onWake(clients::greet);
+        recorder.proveEvery(dice.oneOf(5, 23, Integer.MAX_VALUE));
         clients.start();
+        alarms.ifPresent(AlarmClients::start);
         nemesis.start();
+        reshardings.start(nemesis.operator());
+        evolutions.start();
+        Restores restores = new Restores(cluster, coverage, violations::add, dice.split());
+        restores.start();
         runStorm(placement);
         clients.stop();
+        alarms.ifPresent(AlarmClients::stop);
         nemesis.stop();
+        reshardings.stop();
+        evolutions.stop();
+        restores.stop();
 
         cluster.await("the last change to finish", nemesis::hasFinished);
         cluster.await("every replica to recover", health::isWhollyCalm);
         cluster.awaitReady();
+        reshardings.audit();
         cluster.await(
                 "every move to end",
                 () -> cluster.topology().groupNumbers().stream()
@@ -107,6 +129,8 @@ public final class Run {
                                 .map(leader ->
                                         leader.replica().status().gauges().get("moving_shards"))
                                 .equals(Optional.of(0L))));
+        alarms.map(AlarmClients::audit).ifPresent(violations::addAll);
+        evolutions.audit();
         clients.audit();
         cluster.await("the last calls to end", () -> recorder.unanswered().isEmpty());
 
@@ -116,11 +140,14 @@ public final class Run {
             verdict = Checker.check(history(placement, logs, health, nemesis));
         }
         violations.addAll(verdict.violations());
+        time.finish();
         excused.addAll(verdict.excused());
         excused.forEach(excuse -> coverage.add("excused_" + excuse.rule().name().toLowerCase(Locale.ROOT), 1));
         cluster.machines().forEach(this::count);
         recorder.operations().forEach(this::count);
         coverage.add("simulated_ms", cluster.timeline().nowMicros() / 1000);
+        logs.stop();
+        restores.check();
     }
 
     private void runStorm(Map<String, Integer> placement) {

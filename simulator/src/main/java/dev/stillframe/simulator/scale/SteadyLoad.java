@@ -1,15 +1,10 @@
 package dev.stillframe.simulator.scale;
 
-import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.examples.probe.Probe;
-import dev.stillframe.history.Json;
 import dev.stillframe.history.Reply;
-import dev.stillframe.history.probe.Argument;
-import dev.stillframe.history.probe.Step;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
@@ -24,23 +19,17 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The same load for each group, whatever the size of the cluster. A read walks ten random cells. An update puts to one,
- * or, one time in ten, records a walk of three. Some updates are followed at once by a read with their token. Calls go to
- * the readers, or to any node if there are none. {@code probe} is spread so that each group has at least two cells.
+ * The same load for each group, whatever the size of the cluster. One update in ten reads.
+ * Some updates are followed at once by a read with their token. Calls go to
+ * the readers, or to any node if there are none.
  */
 public final class SteadyLoad {
-    private static final int CELLS_PER_SPREAD = 24;
-    private static final int CELLS_PER_READ = 10;
-    private static final int CELLS_PER_CHAIN = 3;
-    private static final int KEYS = 100;
     private static final double CHAINED_SHARE = 0.1;
     private static final double FOLLOWED_SHARE = 0.1;
     private static final long WARM_UP_MICROS = 2_000_000;
     private static final long SECOND_MICROS = 1_000_000;
     /** A simulated store is a fraction of this, and a reader's then holds every table. */
     private static final long HEAP_BYTES = 512 << 20;
-
-    private static final long SLOWED_MICROS = 100_000;
 
     /** With the network's own latency, this makes the round trip of small virtual machines: about 1 ms. */
     private static final long ONE_WAY_MICROS = 100;
@@ -99,7 +88,7 @@ public final class SteadyLoad {
 
         public String line() {
             return COLUMNS.formatted(
-                    topology.groups(),
+                    topology.groupBound(),
                     topology.readers().size(),
                     batchesPerGroup,
                     bytesPerGroup / 1000,
@@ -114,7 +103,7 @@ public final class SteadyLoad {
 
     private final SimulatedCluster cluster;
     private final SplittableRandom random;
-    private final int cells;
+    private final ProbeCalls calls;
     private final LongStream.Builder readMicros = LongStream.builder();
     private final LongStream.Builder tokenReadMicros = LongStream.builder();
     private final LongStream.Builder updateMicros = LongStream.builder();
@@ -124,13 +113,12 @@ public final class SteadyLoad {
     private long failures;
 
     private SteadyLoad(Topology topology, Limits limits, long seed) {
-        int spread = Math.ceilDiv(2 * topology.groups(), CELLS_PER_SPREAD);
-        cells = CELLS_PER_SPREAD * spread;
         random = new SplittableRandom(seed);
+        calls = new ProbeCalls(topology, random);
         cluster = new SimulatedCluster(topology, limits, HEAP_BYTES, random.nextLong());
         cluster.machines().forEach(Machine::start);
         cluster.awaitReady();
-        cluster.deploy(ApplicationJar.of(Probe.class), spread);
+        calls.deployOn(cluster);
         Set<Integer> all = Set.copyOf(cluster.nodes(_ -> true));
         cluster.network().add(LinkFault.lag(all, all, ONE_WAY_MICROS));
         doors = topology.readers().isEmpty() ? topology.nodeNumbers() : topology.readers();
@@ -139,7 +127,7 @@ public final class SteadyLoad {
     /** Gives that role to a follower in each of so many groups. */
     public static Topology withReaders(Topology topology, int count) {
         return topology.withReaders(IntStream.range(0, count)
-                .map(reader -> reader * topology.groups() / count)
+                .map(reader -> reader * topology.groupBound() / count)
                 .mapToObj(group -> topology.node(group, topology.preferredLeader(group) + topology.replicas() - 1))
                 .toList());
     }
@@ -149,23 +137,16 @@ public final class SteadyLoad {
     }
 
     private Report play(Offer offer) {
-        offer(offer.reads(), () -> read(null, readMicros));
-        offer(offer.updates(), this::update);
+        int groups = cluster.topology().groupCount();
+        new Arrivals(cluster.timeline(), random, () -> offer.reads() * groups, () -> read(null, readMicros)).start();
+        new Arrivals(cluster.timeline(), random, () -> offer.updates() * groups, this::update).start();
         cluster.timeline().runFor(WARM_UP_MICROS);
         if (offer.strike()) {
-            strike();
+            Strike.hit(cluster);
+            doors = doors.stream().filter(Strike::spares).toList();
             cluster.timeline().runFor(3 * SECOND_MICROS);
         }
         return measure();
-    }
-
-    /** Clients leave the nodes that are struck. No group loses its majority. */
-    private void strike() {
-        cluster.nodes(node -> node % 10 == 1)
-                .forEach(node -> cluster.machine(node).cutPower());
-        Set<Integer> slowed = Set.copyOf(cluster.nodes(node -> node % 10 == 2));
-        cluster.network().add(LinkFault.lag(Set.copyOf(cluster.nodes(_ -> true)), slowed, SLOWED_MICROS));
-        doors = doors.stream().filter(node -> node % 10 != 1 && node % 10 != 2).toList();
     }
 
     private Report measure() {
@@ -175,7 +156,7 @@ public final class SteadyLoad {
         List<Traffic> traffic = cluster.machines().stream()
                 .map(machine -> machine.traffic().since(before.get(machine.node())))
                 .toList();
-        int groups = cluster.topology().groups();
+        int groups = cluster.topology().groupBound();
         return new Report(
                 cluster.topology(),
                 traffic.stream().mapToLong(Traffic::batchesSent).sum() / groups,
@@ -191,46 +172,17 @@ public final class SteadyLoad {
                 failures);
     }
 
-    private void offer(double rate, Runnable call) {
-        if (rate > 0) {
-            double gapMicros = random.nextExponential()
-                    * SECOND_MICROS
-                    / (rate * cluster.topology().groups());
-            cluster.timeline().after(Math.round(gapMicros), () -> {
-                call.run();
-                offer(rate, call);
-            });
-        }
-    }
-
     private void read(@Nullable String token, LongStream.Builder latencies) {
-        int first = random.nextInt(cells);
-        Step walk = walk(first, CELLS_PER_READ, cells);
-        send(Request.read(cell(first), "walk", Json.write(walk.walk()), token), latencies, _ -> {});
+        send(calls.read(token), latencies, _ -> {});
     }
 
     private void update() {
-        int cell = random.nextInt(cells);
         boolean chained = random.nextDouble() < CHAINED_SHARE;
-        Argument argument = chained
-                ? new Argument.Recording("chained", walk(cell + 1, CELLS_PER_CHAIN, cells - 1), false)
-                : new Argument.Put(key(), Long.toHexString(random.nextLong()));
-        send(
-                Request.update(cell(cell), argument.method(), Json.write(argument), null),
-                chained ? chainedMicros : updateMicros,
-                answer -> {
-                    if (random.nextDouble() < FOLLOWED_SHARE) {
-                        read(Reply.Answered.parse(answer.json()).token(), tokenReadMicros);
-                    }
-                });
-    }
-
-    /** It stays among the {@code range} cells from its first one on. */
-    private Step walk(int first, int count, int range) {
-        List<Step> calls = IntStream.range(1, count)
-                .mapToObj(_ -> new Step(cell(first + random.nextInt(1, range)), List.of(key()), null, List.of()))
-                .toList();
-        return new Step(cell(first), List.of(key()), null, calls);
+        send(chained ? calls.chained() : calls.put(), chained ? chainedMicros : updateMicros, answer -> {
+            if (random.nextDouble() < FOLLOWED_SHARE) {
+                read(Reply.Answered.parse(answer.json()).token(), tokenReadMicros);
+            }
+        });
     }
 
     private void send(Request request, LongStream.Builder latencies, Consumer<Answer> then) {
@@ -245,13 +197,5 @@ public final class SteadyLoad {
                 failures++;
             }
         });
-    }
-
-    private String cell(int number) {
-        return "cell-" + number % cells;
-    }
-
-    private String key() {
-        return "key-" + random.nextInt(KEYS);
     }
 }

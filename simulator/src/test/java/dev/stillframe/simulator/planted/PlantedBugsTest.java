@@ -23,6 +23,21 @@ class PlantedBugsTest {
                     "if (hearing.reproduced ||",
                     "if (!hearing.against.isEmpty() || hearing.reproduced ||"),
             new PlantedBug(
+                    "A record that is made anew loses its unknown fields",
+                    "codec/UnknownFields.java",
+                    "stored.unknown.putAll(before.unknown);",
+                    ""),
+            new PlantedBug(
+                    "A record that is moved or sent loses its unknown fields",
+                    "codec/UnknownFields.java",
+                    "reads.add(new Read(codec, value, bytes, row));",
+                    ""),
+            new PlantedBug(
+                    "A deployment's fence lets every row through",
+                    "updates/propose/Fences.java",
+                    "if (!obstacles.isEmpty())",
+                    "if (obstacles == null)"),
+            new PlantedBug(
                     "The replies of a discarded block go out",
                     "updates/propose/Proposer.java",
                     "spoilt.discarded();",
@@ -37,6 +52,16 @@ class PlantedBugsTest {
                     "updates/block/ReceiptIndex.java",
                     "index.indexedHeight = index.certainHeight;",
                     "index.indexedHeight = view.height();"),
+            new PlantedBug(
+                    "Ids go on from the backup's count",
+                    "across/backup/Restoration.java",
+                    "tally.keyBytes(), ids)",
+                    "tally.keyBytes(), tally.ids())"),
+            new PlantedBug(
+                    "Ids leap alike in every restore",
+                    "across/backup/Restoration.java",
+                    "random.nextLong(longest / 8, longest)",
+                    "longest / 2"),
             new PlantedBug(
                     "Receipts are forgotten before their time",
                     "updates/block/Receipts.java",
@@ -81,6 +106,26 @@ class PlantedBugsTest {
                     "The store's hint serves a frame that was not sealed when it was made",
                     "reads/store/Hint.java",
                     "&& frame <= newest",
+                    ""),
+            new PlantedBug(
+                    "The store's hash index serves a row that is newer than the frame",
+                    "reads/store/HashReader.java",
+                    "Bucket.stampOf(state) > frame ||",
+                    ""),
+            new PlantedBug(
+                    "The store's hash index serves a frame that the feed has not reached",
+                    "reads/store/HashIndex.java",
+                    "rows.window.covers(frame) &&",
+                    ""),
+            new PlantedBug(
+                    "The store's hash index trails the frame that is sealed",
+                    "reads/store/GroupRows.java",
+                    "store.hashWriter.flush();",
+                    ""),
+            new PlantedBug(
+                    "The store's hash index points into a leaf that was replaced",
+                    "reads/store/Editor.java",
+                    "hashWriter.moved(hash, stamp, target.prefix, stored[leaf]);",
                     ""),
             new PlantedBug(
                     "The store serves a frame that the feed has not reached",
@@ -214,10 +259,22 @@ class PlantedBugsTest {
                     "return node.host().wallMicros() - monotonicMicros;",
                     "return 0;"),
             new PlantedBug(
-                    "A path may be one call too deep",
-                    "reads/chain/Chain.java",
-                    "call.depth > chains",
-                    "call.depth - 1 > chains"),
+                    "The notary works out a state on its worker",
+                    "reads/proof/Notary.java",
+                    "attest(attest, headers, state)",
+                    "attest(attest, headers, block.state())"),
+            new PlantedBug(
+                    "Time: any one wall clock pulls it ahead",
+                    "replica/ClockPoll.java",
+                    "leasts[leasts.length - majority]",
+                    "leasts[leasts.length - 1]"),
+            new PlantedBug(
+                    "Time: it is never put back",
+                    "group/ledger/Skew.java",
+                    "Math.abs(errorMicros) <= STEP_MICROS",
+                    "-errorMicros <= STEP_MICROS"),
+            new PlantedBug(
+                    "A path may be one call too deep", "reads/chain/CallTree.java", "depth > host", "depth - 1 > host"),
             new PlantedBug(
                     "A read ignores its token",
                     "runtime/frame/Frames.java",
@@ -226,7 +283,7 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A refusal has no token",
                     "runtime/call/Failure.java",
-                    "new String(Json.object(fields), UTF_8)",
+                    "\"{\" + Json.text(fields).substring(1) + \"}\"",
                     "null"),
             new PlantedBug(
                     "A fresh read is only recent", "runtime/frame/Frames.java", "fresh || suspended ?", "suspended ?"),
@@ -264,7 +321,7 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A frozen shard takes updates",
                     "updates/propose/CallJob.java",
-                    "if (Move.isPaused(cut.run().state(), request.service()))",
+                    "if (cut.isPaused(request.service()))",
                     "if (request.service().isEmpty())"),
             new PlantedBug(
                     "A group handles messages for a shard that has left",
@@ -292,10 +349,75 @@ class PlantedBugsTest {
                     "arrival.phase() == Move.Phase.CLAIMED",
                     "move.phase() == Move.Phase.FROZEN"),
             new PlantedBug(
+                    "A resharding's copy misses deletes",
+                    "across/reshard/Sorter.java",
+                    "puts.add(new Put(keyIn(next.get(heir), source.table(), row.key()), null))",
+                    "next.get(heir)"),
+            new PlantedBug(
+                    "A split leaves rows in the shard of their old number",
+                    "across/reshard/Sorter.java",
+                    "return owner.shardOf(key, plan.shards());",
+                    "return shard.index() % plan.shards();"),
+            new PlantedBug(
+                    "A merge takes shards that lie in two groups",
+                    "across/reshard/Resharder.java",
+                    "int index = plan.shards(); index < before;",
+                    "int index = before; index < before;"),
+            new PlantedBug(
+                    "A shard begins to move while it is resharded",
+                    "across/move/Move.java",
+                    "StateKeys.Space.RESHARDS.key().toBytes()) != null;",
+                    "StateKeys.Space.RESHARDS.key().toBytes()) != null && FORMAT < 0;"),
+            new PlantedBug(
+                    "A sealed resharding lets updates in",
+                    "across/reshard/Reshard.java",
+                    "return phase != Phase.COPYING && !isDecided()",
+                    "return phase != Phase.COPYING && phase != Phase.SEALED && !isDecided()"),
+            new PlantedBug(
                     "A move leaves idempotency keys behind",
                     "across/move/ShardRows.java",
                     "StateKeys.Space.KEYED_BUNDLES, StateKeys.Space.CHANNELS",
                     "StateKeys.Space.CHANNELS"),
+            new PlantedBug(
+                    "A timer stays with its old shard",
+                    "updates/propose/TimerJob.java",
+                    "if (!channel.equals(timer.channel()))",
+                    "if (channel.from().isEmpty())"),
+            new PlantedBug(
+                    "A timer runs before any clock has reached it",
+                    "updates/propose/TimerJob.java",
+                    ", Long.MAX_VALUE);",
+                    " + 300_000, Long.MAX_VALUE);"),
+            new PlantedBug(
+                    "A timer is sent twice",
+                    "updates/propose/DueTimers.java",
+                    "Timer.cancel(cut.writes(), shard, timer.id());",
+                    ""),
+            new PlantedBug(
+                    "A timer overtakes those that wait for room",
+                    "updates/propose/DueTimers.java",
+                    "!held.containsKey(to.shard()) && !offer(cut, timer, to, EMPTY)",
+                    "!offer(cut, timer, to, EMPTY) && !held.containsKey(to.shard())"),
+            new PlantedBug(
+                    "A timer goes before its resharding has sorted it",
+                    "updates/propose/TimerJob.java",
+                    "due.orEarlier(sorting.next())",
+                    "due"),
+            new PlantedBug(
+                    "A timer's handler sees its own group's earlier time",
+                    "updates/propose/DueTimers.java",
+                    ".dueAt(timer.dueMicros())",
+                    ""),
+            new PlantedBug(
+                    "A timer's queue is not put away in a merge",
+                    "across/reshard/Participant.java",
+                    "MergedQueues.settle( edit.state(), plan.service(), plan.holders().size(), plan.shards());",
+                    ""),
+            new PlantedBug(
+                    "A follower is answered by the groups that speak first",
+                    "reads/export/Gathering.java",
+                    "reach >= leastUpTo(holders)",
+                    "reach > 0"),
             new PlantedBug(
                     "A message is acknowledged before it is committed",
                     "across/message/Acknowledgements.java",
@@ -316,6 +438,11 @@ class PlantedBugsTest {
         assertThat(BUGS).allSatisfy(bug -> assertThat(bug.editedSource()).contains(bug.wrong()));
     }
 
+    /**
+     * Shows that random seeds still catch each bug. It is off unless {@code -Dplanted} names some, because it compiles and hunts
+     * each for minutes. Run it after changing a rule, the faults or the checker, and before a release. See "Planted bugs" in
+     * journal/simulation.md.
+     */
     @EnabledIfSystemProperty(named = "planted", matches = ".+", disabledReason = "it takes minutes")
     @ParameterizedTest
     @MethodSource("chosen")

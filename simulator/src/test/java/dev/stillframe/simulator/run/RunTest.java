@@ -51,11 +51,16 @@ class RunTest {
                         "disputes",
                         "blocks_discarded",
                         "holds_by_clock",
+                        "merges",
                         "reads_relayed",
                         "rebuilds",
+                        "rollbacks",
                         "rows_reused",
                         "samples_saturated",
-                        "state_transfers"))
+                        "splits",
+                        "state_transfers",
+                        "stricter_deployments",
+                        "updates_fenced"))
                 .allSatisfy(
                         name -> assertThat(coverage.counts().get(name)).as(name).isPositive());
     }

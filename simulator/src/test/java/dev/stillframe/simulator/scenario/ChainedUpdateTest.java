@@ -144,6 +144,32 @@ class ChainedUpdateTest {
     }
 
     @Test
+    void oneThatCameBeforeTheLastSealGetsIntoTheVeryNextBlock() {
+        Stage slow = new Stage(JAR, 3, Limits.DEFAULTS.with(Limit.BLOCK_INTERVAL_MS, 100));
+        slow.cluster.network().add(LinkFault.lag(Set.of(0, 1, 2), Set.of(0, 1, 2), 5_000));
+        int leader = slow.cluster.awaitLeader(0).node();
+        slow.update(leader, "till.rated", "'a'").result();
+        Stage.Reply plain = slow.startUpdate(leader, "till.plain", "'b'", null);
+        assertThat(slow.cluster
+                        .timeline()
+                        .runUntil(
+                                () -> slow.cluster
+                                                .machine(leader)
+                                                .replica()
+                                                .status()
+                                                .gauges()
+                                                .get("held_replies")
+                                        > 0,
+                                200_000))
+                .isTrue();
+
+        Stage.Reply chained = slow.startUpdate(leader, "till.rated", "'a'", null);
+
+        assertThat(slow.await(chained).body().required("frame").asLong())
+                .isEqualTo(plain.body().required("frame").asLong() + 100_000);
+    }
+
+    @Test
     void aGroupReplaysItsLogWithEveryOtherGroupDown() {
         for (int rate = 1; rate <= 10; rate++) {
             stage.update(3, "rates.set", rate).result();

@@ -69,6 +69,18 @@ class DelayedMessagesTest {
         assertEachRangOnce(stage, 3, 100);
     }
 
+    /** A handler cannot tell, since it is shown no time before its timer's. */
+    @Test
+    void noneGoesEarlyWithAnother() {
+        Stage stage = new Stage(JAR, 2);
+        set(stage, 1, 1_000);
+        set(stage, 1, 1_040);
+        stage.cluster.timeline().runUntil(() -> stage.count(Counter.TIMERS_FIRED) > 0, 2_000_000);
+        stage.runFor(40);
+
+        assertThat(stage.count(Counter.TIMERS_FIRED)).isEqualTo(1);
+    }
+
     @Test
     void eachRingsOnceAndWithinASecondWhileLeadersDie() {
         Stage stage = new Stage(JAR, 2, Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 20_000));

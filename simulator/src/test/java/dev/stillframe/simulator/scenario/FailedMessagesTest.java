@@ -120,21 +120,28 @@ class FailedMessagesTest {
     }
 
     @Test
-    void rejectionsNeverBlockAQueueAndThoseThatFindNoRoomAreCounted() {
-        Stage stage =
-                new Stage(BUGGY, 2, Limits.DEFAULTS.with(Limit.FAILED_MESSAGE_HEAP_PERCENT, 1), SMALL_HEAP_BYTES, 1);
-        pay(stage, -5000, 3, 0);
-        stage.awaitOutcome(0, "back.order", "{}", "[0,2]");
+    void rejectionsThatFindNoRoomHoldTheirSenderBackAndNoneIsLost() {
+        Limits limits = Limits.DEFAULTS.with(Limit.FAILED_MESSAGE_HEAP_PERCENT, 1);
+        Stage stage = new Stage(BUGGY, 2, limits.with(Limit.QUEUED_MESSAGES, 3000), SMALL_HEAP_BYTES, 1);
+        pay(stage, -2999, 1, 0);
+        stage.runFor(3_000);
 
-        JsonNode listed = list(stage, 1);
-        assertThat(listed.get("discarded_count").asInt())
-                .isPositive()
-                .isEqualTo(5001 - listed.get("failed_count").asInt());
-        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("had no room to keep"));
-        assertThat(triage(stage, 1, Triage.Verb.DROP, "front:back:5002"))
-                .as("the bug was kept")
-                .isEqualTo(1);
-        triage(stage, 1, Triage.Verb.DROP, "");
+        assertThat(list(stage, 0).at("/waiting/0/cause").asText())
+                .contains("no room for more failed messages", "negative");
+        assertThat(stage.update(0, "front.pay", "{'from':-2999,'to':0,'bytes':0}")
+                        .code())
+                .isEqualTo("overloaded");
+        triage(stage, 1, Triage.Verb.RETRY, "");
+        stage.runFor(3_000);
+        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("no room for more failed messages"));
+
+        long dropped = 0;
+        for (int round = 0; round < 10; round++) {
+            dropped += triage(stage, 1, Triage.Verb.DROP, "");
+            stage.runFor(1_000);
+        }
+        assertThat(dropped).isEqualTo(2999);
+        assertThat(stage.read(0, "back.order", "{}").outcome()).isEqualTo("[0]");
         assertThat(stage.warnings()).isEmpty();
     }
 

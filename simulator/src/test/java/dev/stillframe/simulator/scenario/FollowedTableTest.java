@@ -23,11 +23,11 @@ class FollowedTableTest {
             @Application(name = "shop", services = {Prices.class}) class Shop {}
 
             @Service(name = "prices", shards = 2) class Prices {
-                static final Table<Integer, Price> PRICES = Table.of("prices", Integer.class, Price.class);
+                static final Table<Integer, Price> PRICES = Table.of("prices", Integer.class, Price.class).shardedByKey();
 
                 record Price(int version, String note) {}
 
-                static final Table<Integer, Flags> WORDY = Table.of("wordy", Integer.class, Flags.class);
+                static final Table<Integer, Flags> WORDY = Table.of("wordy", Integer.class, Flags.class).perShard();
 
                 record Flag(boolean %s) {}
 
@@ -97,9 +97,7 @@ class FollowedTableTest {
         write(KEYS);
         copyRows(() -> {});
         written.clear();
-        for (Command command : List.of(
-                new Command.MoveShard("prices-0", 2),
-                new Command.ReshardService("prices", 4, new TreeMap<>(Map.of("prices", "key"))))) {
+        for (Command command : List.of(new Command.MoveShard("prices-0", 2), new Command.ReshardService("prices", 4))) {
             int group = command instanceof Command.MoveShard ? 0 : 2;
             List<Response> replies = new ArrayList<>();
             stage.cluster.administer(0, group, command, replies::add);

@@ -6,10 +6,18 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedBackup;
 import dev.stillframe.simulator.SimulatedCluster;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A change of topology holds up no call for long. */
@@ -54,6 +62,40 @@ class GrowingTest {
     }
 
     @Test
+    void aBackupDoesNotFinishWithoutAGroupThatWasAddedBeforeItsFrame() {
+        List<Machine> sources = List.of(cluster.machine(0), cluster.machine(3), cluster.machine(6));
+        var before = new SimulatedBackup(cluster, sources);
+        stage.runFor(1_000);
+
+        var during = new SimulatedBackup(cluster, sources);
+        cluster.foundGroupsFrom(cluster.machine(0));
+        cluster.begin(NextEpoch.addGroups(cluster.topology(), 1)).forEach(Machine::start);
+        announce();
+        stage.runFor(5_000);
+
+        assertThat(before.isFinished()).isTrue();
+        assertThat(during.isFinished()).isFalse();
+    }
+
+    @Test
+    void aCommandEndsAsSoonAsItsGroupIsRemoved() {
+        cluster.foundGroupsFrom(cluster.machine(0));
+        cluster.begin(NextEpoch.addGroups(cluster.topology(), 1)).forEach(Machine::start);
+        announce();
+        stage.runFor(3_000);
+        cluster.group(3).forEach(Machine::pause);
+        List<Response> replies = new ArrayList<>();
+        cluster.administer(0, 3, new Command.Barrier(), replies::add);
+        stage.runFor(4_000);
+
+        cluster.begin(NextEpoch.removeGroup(cluster.topology(), 3));
+        announce();
+        stage.runFor(20);
+
+        assertThat(replies).hasSize(1);
+    }
+
+    @Test
     void aNewGroupThatMissedTheDeploymentDeniesNoService() {
         var young = new SimulatedCluster(new Topology(1, 3), Limits.DEFAULTS, 64 << 20, 1);
         young.machines().forEach(Machine::start);
@@ -73,6 +115,70 @@ class GrowingTest {
         late.runFor(1_000);
         assertThat(late.update(3, "counts.add", 0).code()).isEqualTo("ok");
         assertThat(late.update(3, "nobody.add", 0).code()).isEqualTo("not_found");
+    }
+
+    @Test
+    void aNewGroupThatMissedALaterDeploymentDeniesNothingThatItAdded() {
+        var young = new Stage(JAR, 2);
+        young.cluster.foundGroupsFrom(young.cluster.machine(0));
+        young.cluster.deploy(
+                TestJars.compile(SOURCE.replace(
+                        "public static int total(Read cx, int key) { return cx.get",
+                        "static final Table<Integer, Integer> LATER = Table.of(\"later\", Integer.class, Integer.class);"
+                                + "@Exposed public static void touch(Update cx, int key) {} @Exposed public static int one(Read cx, int key) { return 1; }"
+                                + " public static int total(Read cx, int key) { return cx.get")),
+                1);
+        young.cluster.begin(NextEpoch.addGroups(young.cluster.topology(), 1)).forEach(Machine::start);
+        young.cluster.machines().forEach(machine -> machine.hear(young.cluster.topology()));
+        young.cluster.awaitReady();
+
+        assertThat(young.update(6, "counts.touch", 0).code()).isEqualTo("unavailable");
+        assertThat(young.read(6, "counts.one", 0).code()).isIn("ok", "unavailable");
+
+        assertThat(young.export(6, (exports, done) -> exports.rows("counts", "later", null, null, done))
+                        .code())
+                .isIn("ok", "unavailable");
+
+        young.cluster.submitEquipment(0, 2, _ -> {});
+        young.runFor(1_000);
+        assertThat(young.update(6, "counts.touch", 0).code()).isEqualTo("ok");
+        assertThat(young.update(6, "nobody.add", 0).code()).isEqualTo("not_found");
+        assertThat(young.read(6, "nobody.total", 0).code()).isEqualTo("not_found");
+    }
+
+    @Test
+    void equippingANewGroupNeverUndoesALaterDeployment() {
+        byte[] missed = TestJars.compile(SOURCE.replace("+ 1", "+ 2"));
+        byte[] latest = TestJars.compile(SOURCE.replace("+ 1", "+ 3"));
+        for (int headStartMs = 0; headStartMs <= 400; headStartMs += 50) {
+            var young = new Stage(JAR, 1);
+            young.cluster.foundGroupsFrom(young.cluster.machine(0));
+            young.cluster.deploy(missed, 1);
+            young.cluster
+                    .begin(NextEpoch.addGroups(young.cluster.topology(), 1))
+                    .forEach(Machine::start);
+            young.cluster.machines().forEach(machine -> machine.hear(young.cluster.topology()));
+            young.cluster.awaitReady();
+            int leader = young.cluster.awaitLeader(0).node();
+            int slow = (leader + 1) % 3;
+            young.cluster.network().add(LinkFault.lag(Set.of(slow), Set.of(3, 4, 5), 100_000));
+
+            List<Response> replies = new ArrayList<>();
+            young.cluster.submitEquipment(slow, 1, replies::add);
+            young.runFor(headStartMs);
+            young.cluster.submitDeployment(leader, latest, 1, replies::add);
+            young.runFor(3_000);
+
+            assertThat(young.cluster
+                            .awaitLeader(1)
+                            .replica()
+                            .catalog()
+                            .placementOf("app")
+                            .release()
+                            .version())
+                    .isEqualTo(Release.versionOf(latest));
+            assertThat(replies).hasSize(2).allMatch(Answer.class::isInstance);
+        }
     }
 
     @Test

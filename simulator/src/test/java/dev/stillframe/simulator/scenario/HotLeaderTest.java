@@ -114,6 +114,18 @@ class HotLeaderTest {
         assertThat(total()).isEqualTo(outcomes.stream().filter("null"::equals).count());
     }
 
+    @Test
+    void followersThatNeedLongerThanATickForEachBlockGetFewerAndFullerOnes() {
+        flood(3, 1_500);
+        for (int follower = 1; follower < 3; follower++) {
+            stage.cluster.machine((leader.node() + follower) % 3).processor().slowTo(15_000, 0);
+        }
+        flood(3, 2_500);
+
+        assertThat(outcomes()).containsOnly("null");
+        assertThat(updates.subList(3_000, 4_000)).allMatch(reply -> reply.tookMicros() < 300_000);
+    }
+
     /** An update each millisecond, beside enough reads to make the door a busy node. */
     private void flood(int door, int millis) {
         for (int passed = 0; passed < millis; passed++) {

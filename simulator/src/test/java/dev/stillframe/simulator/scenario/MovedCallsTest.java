@@ -39,6 +39,8 @@ class MovedCallsTest {
 
                 @Exposed public static int tour(Read cx, int stops) { return cx.call(Back::tour, stops); }
 
+                @Exposed public static String detour(Read cx) { return cx.call(Back::detour, 0); }
+
                 @Exposed public static int store(Update cx) { return cx.call(Back::total, 0); }
 
                 @Recursive @Exposed public static int ring(Read cx, int n) { return cx.call(Back::ring, n); }
@@ -64,6 +66,11 @@ class MovedCallsTest {
                         key = cx.get(LINKS, key).orElseThrow(() -> new Rejected("the end")).next();
                     }
                     return key + " for " + cx.caller() + " and " + side.get();
+                }
+
+                public static String detour(Read cx, int unused) {
+                    cx.scan(LINKS, null, null, 1_000_000);
+                    return cx.call(Side::name, 0);
                 }
 
                 public static int tour(Read cx, int stops) {
@@ -110,6 +117,14 @@ class MovedCallsTest {
         assertThat(moved.get("heights").fieldNames()).toIterable().containsExactly("g0", "g1", "g2");
         assertThat(stage.count(Counter.CALLS_MOVED)).isEqualTo(1);
         assertThat(stage.count(Counter.ROWS_FETCHED)).isLessThan(20);
+    }
+
+    @Test
+    void aGroupThatOnlyTheMovedCallEntersIsAmongTheHeights() {
+        JsonNode moved = stage.read(0, "front.detour", "{}").body();
+
+        assertThat(stage.count(Counter.CALLS_MOVED)).isEqualTo(1);
+        assertThat(moved.get("heights").fieldNames()).toIterable().containsExactly("g0", "g1", "g2");
     }
 
     @Test

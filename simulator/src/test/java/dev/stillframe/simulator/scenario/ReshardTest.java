@@ -12,10 +12,8 @@ import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -31,9 +29,9 @@ class ReshardTest {
             record Tag(String text, int product) {}
             record Take(@ShardKey int product, long number) {}
             @Service(name = "prices", shards = 2) class Prices {
-                static final Table<Integer, Integer> CENTS = Table.of("cents", Integer.class, Integer.class);
-                static final Table<Note, String> NOTES = Table.of("notes", Note.class, String.class);
-                static final Table<String, Integer> ODD = Table.of("odd", String.class, Integer.class);
+                static final Table<Integer, Integer> CENTS = Table.of("cents", Integer.class, Integer.class).shardedByKey();
+                static final Table<Note, String> NOTES = Table.of("notes", Note.class, String.class).shardedBy("product");
+                static final Table<String, Integer> ODD = Table.of("odd", String.class, Integer.class).perShard();
                 @Exposed public static void fill(Update cx) {
                     for (int product = 0; product < 1000; product++) {
                         if (cx.shardOf(Prices.class, product) == cx.shard()) {
@@ -49,11 +47,6 @@ class ReshardTest {
                     cx.put(NOTES, new Note(product, cents), "");
                     return cents;
                 }
-                @Exposed public static void pile(Update cx) {
-                    int first = cx.scan(NOTES, null, null, 1).getFirst().key().product();
-                    for (int number = 1; number <= 300; number++) { cx.put(NOTES, new Note(first, number), ""); }
-                }
-                @Exposed public static void stray(Update cx) { cx.put(CENTS, 5001, 0); cx.put(CENTS, 5000, 0); }
                 @Exposed public static void odd(Update cx) { cx.put(ODD, "total", 1); }
                 public static int cents(Read cx, @ShardKey int product) { return cx.get(CENTS, product).orElseThrow(); }
                 public static List<Integer> totals(Read cx, Void none) {
@@ -62,17 +55,17 @@ class ReshardTest {
                 }
             }
             @Service(name = "stock", shards = 2) class Stock {
-                static final Table<Integer, Long> LAST = Table.of("last", Integer.class, Long.class);
-                static final Table<String, Tag> TAGS = Table.of("tags", String.class, Tag.class);
+                static final Table<Integer, Long> LAST = Table.of("last", Integer.class, Long.class).shardedByKey();
+                static final Table<Tag, Boolean> TAGS = Table.of("tags", Tag.class, Boolean.class).shardedBy("product");
                 public static boolean take(Update cx, Take take) {
                     boolean inOrder = cx.get(LAST, take.product()).orElse(0L) + 1 == take.number();
                     cx.put(LAST, take.product(), take.number());
-                    cx.put(TAGS, "tag " + take.product(), new Tag("t", take.product()));
+                    cx.put(TAGS, new Tag("t", take.product()), true);
                     return inOrder && cx.shardOf(Stock.class, take.product()) == cx.shard();
                 }
                 @Exposed public static void tick(Update cx, Take take) { cx.sendAt(cx.now().plusSeconds(600), Stock::take, take); }
                 @Exposed public static long last(Read cx, @ShardKey int product) {
-                    return cx.get(TAGS, "tag " + product).isPresent() ? cx.get(LAST, product).orElseThrow() : 0;
+                    return cx.get(TAGS, new Tag("t", product)).isPresent() ? cx.get(LAST, product).orElseThrow() : 0;
                 }
             }
             @Service(name = "front") class Front {
@@ -101,8 +94,6 @@ class ReshardTest {
             }
             """;
     private static final byte[] JAR = TestJars.compile(SOURCE.formatted("x"));
-    private static final Map<String, String> PRICES = Map.of("cents", "key", "notes", "key.product");
-    private static final Map<String, String> STOCK = Map.of("last", "key", "tags", "value.product");
 
     /** The first shards of both services are in g0, and the second in g1. */
     private final Stage stage = new Stage(JAR, 2, Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 64 << 10));
@@ -121,7 +112,7 @@ class ReshardTest {
         List<Stage.Reply> keyed = new ArrayList<>();
         List<Stage.Reply> totals = new ArrayList<>();
         for (int shards : List.of(6, 2)) {
-            reshard("prices", shards, PRICES, () -> {
+            reshard("prices", shards, () -> {
                 send("prices.raise", 1000);
                 keyed.add(stage.startRead(random.nextInt(6), "front.cents", random.nextInt(1000)));
                 totals.add(stage.startRead(random.nextInt(6), "front.totals", "{}"));
@@ -141,7 +132,7 @@ class ReshardTest {
         List<Stage.Reply> keyed = new ArrayList<>();
         List<Stage.Reply> totals = new ArrayList<>();
         for (int shards : List.of(4, 2)) {
-            reshard("prices", shards, PRICES, () -> {
+            reshard("prices", shards, () -> {
                 // Other updates keep both groups cutting blocks, or frames would jump over that moment.
                 stage.startUpdate(3, "stock.tick", "{'product':" + random.nextInt(100) + ",'number':1}", null);
                 send("prices.raise", 1000);
@@ -164,8 +155,8 @@ class ReshardTest {
         IntStream.range(100, 110)
                 .forEach(product -> stage.update(0, "front.later", product).result());
         IntStream.range(0, 100).forEach(_ -> send("front.buy", 20));
-        for (int shards : List.of(4, 8)) {
-            reshard("stock", shards, STOCK, () -> send("front.buy", 20));
+        for (int shards : List.of(4, 8, 2, 4)) {
+            reshard("stock", shards, () -> send("front.buy", 20));
         }
         stage.runFor(21_000);
 
@@ -173,7 +164,6 @@ class ReshardTest {
         assertThat(stage.read(0, "front.heard", true).result().asInt()).isEqualTo(updates.size());
         assertThat(IntStream.range(0, 20).map(this::last).sum()).isEqualTo(updates.size());
         assertThat(IntStream.range(100, 110).map(this::last)).containsOnly(1);
-        assertThat(refusalOf("stock", 4, STOCK)).contains("queues cannot be merged");
     }
 
     @Test
@@ -181,7 +171,7 @@ class ReshardTest {
         int shards = 2;
         int finished = 0;
         for (int round = 0; round < 12; round++) {
-            request("prices", shards == 2 ? 4 : 2, PRICES);
+            request("prices", shards == 2 ? 4 : 2);
             String step = List.of("is going from", "takes no updates", "being deleted")
                     .get(round % 3);
             for (int waited = 0; stage.warnings().stream().noneMatch(warning -> warning.contains(step)); waited++) {
@@ -237,8 +227,7 @@ class ReshardTest {
             if (dice.nextInt(30) == 0) {
                 String service = dice.nextBoolean() ? "prices" : "stock";
                 Command command = dice.nextBoolean()
-                        ? new Command.ReshardService(
-                                service, 2 << dice.nextInt(3), new TreeMap<>(service.equals("stock") ? STOCK : PRICES))
+                        ? new Command.ReshardService(service, 2 << dice.nextInt(3))
                         : new Command.MoveShard(
                                 dice.nextInt(4) == 0 ? "front" : service + "-" + dice.nextInt(4), dice.nextInt(2));
                 List.of(0, 1).forEach(group -> stage.cluster.administer(3 * group, group, command, _ -> {}));
@@ -268,25 +257,13 @@ class ReshardTest {
     }
 
     @Test
-    void aRowThatDoesNotHoldItsShardKeyUndoesIt() {
-        stage.update(0, "prices-1.stray", "{}").result();
-        assertThat(refusalOf("prices", 4, PRICES))
-                .isEqualTo(
-                        "prices keeps its 2 shards, since the key of a row of prices.cents in prices-1 is not a shard key by which it can be placed");
-
-        stage.update(0, "prices-0.odd", "{}").result();
+    void whatCannotBeReshardedIsRefused() {
         stage.update(0, "prices-1.odd", "{}").result();
-        assertThat(Stream.of(0, 1)
-                        .map(group -> stage.administer(0, group, new Command.SurveyKeys("prices"))
-                                .body()
-                                .at("/tables/odd/key")
-                                .asInt()))
-                .containsExactlyInAnyOrder(0, 1);
-        stage.update(0, "stock.tick", "{'product':1,'number':1}").result();
-        assertThat(refusalOf("stock", 4, STOCK)).contains("it has timers");
-        assertThat(request("front", 2, Map.of()).message()).contains("deployed without shards");
-        assertThat(request("prices", 3, PRICES).message()).contains("a divisor or a multiple");
-        assertThat(stage.read(0, "front.totals", "{}").outcome()).isEqualTo("[2,1002,1000,0]");
+        assertThat(refusalOf("prices", 4)).contains("prices.odd is each shard's own and has rows");
+
+        assertThat(request("front", 2).message()).contains("deployed without shards");
+        assertThat(request("prices", 3).message()).contains("a divisor or a multiple");
+        assertThat(stage.read(0, "front.totals", "{}").outcome()).isEqualTo("[2,1000,1000,0]");
     }
 
     @Test
@@ -296,29 +273,16 @@ class ReshardTest {
         stage.cluster.deploy(
                 TestJars.compile(SOURCE.formatted("x").replace("static int sum(", first + "static int sum(")), 1);
 
-        assertThat(request("prices", 4, PRICES).message())
-                .contains("depend on their numbers", "askShard at", "Front.first");
-        reshard("stock", 4, STOCK, () -> {});
-    }
-
-    @Test
-    void aSurveyLooksBeyondTheManyRowsOfOneShardKey() {
-        stage.update(0, "prices-0.pile", "{}").result();
-        stage.update(0, "prices-1.pile", "{}").result();
-
-        assertThat(stage.administer(0, 0, new Command.SurveyKeys("prices"))
-                        .body()
-                        .at("/tables/notes/key.product")
-                        .asInt())
-                .isGreaterThan(20);
+        assertThat(request("prices", 4).message()).contains("depend on their numbers", "askShard at", "Front.first");
+        reshard("stock", 4, () -> {});
     }
 
     @Test
     void newShardsCanMoveAndBeUpgraded() {
         byte[] next = TestJars.compile(SOURCE.formatted("y"));
-        request("prices", 4, PRICES).body();
+        request("prices", 4).body();
         assertThatThrownBy(() -> stage.cluster.deploy(next, 1)).hasMessageContaining("is going from 2 to 4 shards");
-        reshard("prices", 4, PRICES, () -> send("prices.raise", 1000));
+        reshard("prices", 4, () -> send("prices.raise", 1000));
         stage.administer(0, 0, new Command.MoveShard("prices-2", 1)).body();
         stage.cluster.await(
                 "the move",
@@ -327,7 +291,7 @@ class ReshardTest {
         stage.cluster.deploy(next, 1);
 
         assertPricesAreWhole(4);
-        assertThat(request("prices", 2, PRICES).message()).contains("must first be moved into one group");
+        assertThat(request("prices", 2).message()).contains("must first be moved into one group");
     }
 
     private void send(String call, int bound) {
@@ -348,26 +312,26 @@ class ReshardTest {
                 .isEqualTo("[" + shards + ",1000,1000," + updates.size() + "]");
     }
 
-    private void reshard(String service, int shards, Map<String, String> keys, Runnable load) {
-        request(service, shards, keys).body();
+    private void reshard(String service, int shards, Runnable load) {
+        request(service, shards).body();
         for (int round = 0; round % 10 != 0 || !stage.warnings().isEmpty(); round++) {
             assertThat(round).isLessThan(10_000);
             load.run();
             stage.runFor(3);
         }
-        assertThat(request(service, shards, keys).body().get("stage").asText()).isEqualTo("done");
+        assertThat(request(service, shards).body().get("stage").asText()).isEqualTo("done");
     }
 
-    private String refusalOf(String service, int shards, Map<String, String> keys) {
+    private String refusalOf(String service, int shards) {
         stage.cluster.await(
-                "the refusal", () -> !request(service, shards, keys).code().equals("ok"));
-        String reason = request(service, shards, keys).message();
+                "the refusal", () -> !request(service, shards).code().equals("ok"));
+        String reason = request(service, shards).message();
         stage.cluster.await("every group to finish", () -> stage.warnings().isEmpty());
         return reason;
     }
 
-    private Stage.Reply request(String service, int shards, Map<String, String> keys) {
-        return stage.administer(0, 0, new Command.ReshardService(service, shards, new TreeMap<>(keys)));
+    private Stage.Reply request(String service, int shards) {
+        return stage.administer(0, 0, new Command.ReshardService(service, shards));
     }
 
     private int last(int product) {

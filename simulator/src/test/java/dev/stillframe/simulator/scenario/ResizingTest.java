@@ -6,11 +6,14 @@ import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.examples.probe.Probe;
+import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +115,103 @@ class ResizingTest {
         cluster.awaitReady();
 
         assertThat(first.epoch()).isEqualTo(cluster.topology().epoch());
+    }
+
+    @Test
+    void aDiskFromBeforeTheGroupGrewLosesNoUpdateWhileItsPeersAreUp() {
+        var stage = growBehindAnOldDisk();
+        LinkFault dialling = cluster.isolate(node -> node == 0);
+        cluster.timeline().after(1_500_000, () -> cluster.network().remove(dialling));
+        cluster.machine(0).start();
+        cluster.timeline().runFor(200_000);
+
+        String code =
+                stage.update(0, "cell-0.put", "{'key':'a','value':'late'}").code();
+        cluster.timeline().runFor(WHILE_MICROS);
+        cluster.awaitReady();
+
+        assertThat(walk(stage, 1)).contains(code.equals("ok") ? "late" : "grown");
+    }
+
+    @Test
+    void aDiskThatHasLedAloneNeverOverwritesItsGrownGroup() {
+        var stage = growBehindAnOldDisk();
+        cluster.isolate(node -> node == 0);
+        for (int term = 0; term < 6; term++) {
+            cluster.machine(0).kill();
+            cluster.machine(0).start();
+            cluster.await("it to lead alone", () -> role(0).equals("leader"));
+            cluster.timeline().runFor(100_000);
+        }
+
+        cluster.network().heal();
+        cluster.timeline().runFor(WHILE_MICROS);
+        cluster.awaitReady();
+
+        assertThat(List.of(0, 1, 2))
+                .allSatisfy(node -> assertThat(walk(stage, node)).contains("grown"));
+    }
+
+    @Test
+    void soleReplicasThatRestartTogetherDoNotVouchForEachOther() {
+        cluster = SimulatedCluster.start(new Topology(2, 1), Limits.DEFAULTS, 1);
+        cluster.machines().forEach(Machine::kill);
+        cluster.machines().forEach(Machine::start);
+
+        cluster.timeline().runFor(1_500_000);
+
+        assertThat(cluster.leader(0)).isEmpty();
+        assertThat(cluster.leader(1)).isEmpty();
+        cluster.awaitReady();
+    }
+
+    /** Leaves the first machine down, with the disk and the file that it had alone. */
+    private Stage growBehindAnOldDisk() {
+        var stage = new Stage(ApplicationJar.of(Probe.class), new Topology(1, 1), Limits.DEFAULTS, 256 << 20, 1);
+        cluster = stage.cluster;
+        Machine first = cluster.machine(0);
+        MemoryDisk old = first.drive().disk().copy();
+        while (!NextEpoch.hasSize(cluster.topology(), 3)) {
+            settle(NextEpoch.resize(cluster.topology(), 3));
+        }
+        assertThat(stage.update(0, "cell-0.put", "{'key':'a','value':'grown'}").code())
+                .isEqualTo("ok");
+        first.kill();
+        cluster.awaitLeader(0);
+        first.drive().insert(old);
+        first.forgetEpochs();
+        return stage;
+    }
+
+    private static String walk(Stage stage, int node) {
+        return stage.read(node, "cell-0.walk", "{'keys':['a'],'calls':[]}", Consistency.FRESH, false)
+                .outcome();
+    }
+
+    @Test
+    void aNewGroupsFilesCopiedOverUsedDisksChangeNothing() throws IOException {
+        var stage = new Stage(ApplicationJar.of(Probe.class), new Topology(1, 3), Limits.DEFAULTS, 256 << 20, 1);
+        cluster = stage.cluster;
+        assertThat(stage.update(0, "cell-0.put", "{'key':'a','value':'kept'}").code())
+                .isEqualTo("ok");
+        long term = cluster.awaitLeader(0).replica().status().term();
+        var fresh = new MemoryDisk();
+        Replica.format(fresh);
+
+        for (Machine machine : cluster.machines()) {
+            machine.kill();
+            for (String name : fresh.list()) {
+                byte[] bytes = new byte[(int) fresh.open(name).size()];
+                fresh.open(name).read(0, bytes, 0, bytes.length);
+                machine.drive().delete(name);
+                machine.drive().open(name).write(0, bytes, 0, bytes.length);
+            }
+        }
+        cluster.machines().forEach(Machine::start);
+        cluster.awaitReady();
+
+        assertThat(walk(stage, 0)).contains("kept");
+        assertThat(cluster.awaitLeader(0).replica().status().term()).isGreaterThan(term);
     }
 
     @Test

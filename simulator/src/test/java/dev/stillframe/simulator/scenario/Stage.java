@@ -192,7 +192,7 @@ final class Stage {
 
     /** The deploying node is cut off from one group between the two rounds, and then dies. */
     void upgradeAllBut(int group, byte[] jar) {
-        int home = (group + 1) % cluster.topology().groups();
+        int home = (group + 1) % cluster.topology().groupBound();
         Machine deployer = cluster.machine(3 * home + (cluster.awaitLeader(home).node() + 1) % 3);
         Set<Integer> laggards = cluster.nodes(node -> node / 3 == group);
         cluster.submitDeployment(deployer.node(), jar, 1, _ -> {});

@@ -19,6 +19,7 @@ class StoredDataTest {
         stage.update(0, "users.put", "{\"id\": 99999, \"tier\": \"GOLD\"}").result();
         stage.cluster.deploy(shop(PLAIN + """
                 @Exposed public static void fill(Update cx) { for (int i = 0; i < 2500; i++) put(cx, new User(i)); }
+                @Exposed public static void renew(Update cx, User user) { cx.delete(USERS, user.id()); put(cx, user); }
                 """), 1);
         stage.update(0, "users-0.fill", "{}").result();
         stage.update(0, "users-1.fill", "{}").result();
@@ -26,6 +27,8 @@ class StoredDataTest {
         assertThat(refusalOf(shop(BASIC))).contains("users.users: cannot read a row", "Tier has no \"GOLD\"");
 
         stage.update(0, "users.put", "{\"id\": 99999}").result();
+        assertThat(refusalOf(shop(BASIC))).contains("Tier has no \"GOLD\"");
+        stage.update(0, "users.renew", "{\"id\": 99999}").result();
         stage.cluster.deploy(shop(BASIC), 1);
         stage.assertUnharmed();
     }

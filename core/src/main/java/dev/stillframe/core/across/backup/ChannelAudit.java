@@ -1,7 +1,7 @@
 package dev.stillframe.core.across.backup;
 
 import dev.stillframe.core.across.message.Channel;
-import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.state.Rows;
 import java.util.HashMap;
@@ -17,12 +17,8 @@ public final class ChannelAudit {
     private final Map<Channel, Long> received = new HashMap<>();
 
     public void add(Rows state) {
-        Channel.all(state).stream()
-                .filter(channel -> !Move.isPartial(state, channel.from()))
-                .forEach(channel -> sent.put(channel, channel.backlog(state)));
-        Channel.allIncoming(state).stream()
-                .filter(channel -> !Move.isPartial(state, channel.to()))
-                .forEach(channel -> received.put(channel, channel.received(state)));
+        sent.putAll(MergedQueues.sent(state));
+        received.putAll(MergedQueues.received(state));
     }
 
     /**

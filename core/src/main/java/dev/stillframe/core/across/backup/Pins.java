@@ -61,7 +61,10 @@ public final class Pins {
         this.serving = serving;
     }
 
-    /** Pins a frame as soon as it is sealed, and answers with its height, digest and number of parts. */
+    /**
+     * Pins a frame as soon as it is sealed, and answers with its height, digest and number of parts. It also names the
+     * groups that it knows by then, since one that was added after the backup began may hold a shard at that frame.
+     */
     public void pin(long frame, Consumer<Response> done) {
         node.timers().refresh();
         if (pin != null) {
@@ -142,7 +145,7 @@ public final class Pins {
         wanted.expiresAt = node.now() + SILENCE_MICROS;
         String json = "{\"height\":" + block.height() + ",\"digest\":\""
                 + HexFormat.of().formatHex(block.digest()) + "\",\"parts\":" + CheckpointFile.parts(wanted.checkpoint)
-                + "}";
+                + ",\"groups\":" + node.topology().groupNumbers() + "}";
         wanted.pinned.accept(new Answer(json.getBytes(StandardCharsets.UTF_8)));
     }
 

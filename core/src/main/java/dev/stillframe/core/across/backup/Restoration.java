@@ -1,26 +1,83 @@
 package dev.stillframe.core.across.backup;
 
+import dev.stillframe.core.base.cluster.Seat;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Tally;
+import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Snapshot;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
 
-/** Turns a group's state at a frame into the first state of a new group. */
+/** Turns the groups' states at a frame into the first states of one new cluster. */
 public final class Restoration {
-    private Restoration() {}
+    /** Ids from counts below this are under 2^53, so that every reader of JSON takes them exactly. */
+    private static final long EXACT_COUNTS = 1L << 43;
+
+    /** Ids from counts below this are positive. */
+    private static final long ALL_COUNTS = 1L << 53;
+
+    /** With less room than this for exact ids, being unique matters more. */
+    private static final long LEAST_ROOM = 1L << 41;
+
+    private final long frame;
+    private final long ids;
+
+    /**
+     * Nothing says how many ids were issued after the backup, by its own cluster or by others that were restored from it. So
+     * the count leaps, by a random part of the room that is left, and by more than its own cluster can have used.
+     *
+     * @param saved each group's header at the frame
+     */
+    public Restoration(long frame, List<Header> saved, RandomGenerator random) {
+        long count =
+                saved.stream().mapToLong(header -> header.tally().ids()).max().orElse(0);
+        long longest = EXACT_COUNTS - count >= LEAST_ROOM ? (EXACT_COUNTS - count) / 4 : (ALL_COUNTS - count) / 64;
+        this.frame = frame;
+        this.ids = count + random.nextLong(longest / 8, longest);
+    }
+
+    /** The same groups under the same version, with some number of replicas each. */
+    public static Topology topologyOf(Topology saved, int replicas) {
+        return topologyOf(saved.groupBound(), replicas, saved.version(), saved.foundingGroups(), saved::hasGroup);
+    }
+
+    /** A group that is not kept was removed. Its number stays taken, since stored rows may name it. */
+    public static Topology topologyOf(
+            int groupBound, int replicas, int version, int foundingGroups, IntPredicate kept) {
+        List<Seat> seats = new Topology(groupBound, replicas)
+                .seats().stream()
+                        .map(seat -> kept.test(seat.group()) ? seat : seat.as(Seat.Kind.GONE))
+                        .toList();
+        return new Topology(0, version, foundingGroups, replicas, replicas, seats);
+    }
 
     /**
      * The block that opens the new group's history. It is stamped at the frame, so every group's next stamp is later
      * than all that the backup holds, whatever the wall clock says. Heights go on too, as kept replies name them.
      */
-    public static Checkpoint firstCheckpoint(AppliedBlock saved, long frame) {
+    public Checkpoint firstCheckpoint(AppliedBlock saved) {
         Tally tally = saved.header().tally();
-        var atFrame = new Tally(
-                tally.wallMicros() + frame - saved.stamp(), tally.runningMicros(), tally.keyBytes(), tally.ids());
-        return opening(saved.header(), saved.height() + 1, frame, atFrame, saved.state());
+        var atFrame =
+                new Tally(tally.wallMicros() + frame - saved.stamp(), tally.runningMicros(), tally.keyBytes(), ids);
+        return opening(saved.header(), saved.height() + 1, frame, atFrame, confirmed(saved.state()));
+    }
+
+    /** A backup may have been taken during `group add`, which nobody will finish in the new cluster. */
+    private static Snapshot confirmed(Snapshot state) {
+        Deployment deployment = Deployment.of(state.get(Deployment.key()));
+        if (!deployment.unconfirmed()) {
+            return state;
+        }
+        Draft draft = state.edit();
+        draft.put(Deployment.key(), deployment.unconfirmed(false).toBytes());
+        return draft.commit();
     }
 
     static Checkpoint opening(Header source, long height, long stamp, Tally tally, Snapshot state) {

@@ -1,20 +1,20 @@
 package dev.stillframe.core.across.message;
 
-import dev.stillframe.core.runtime.frame.Leaders;
-import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.runtime.frame.Rides;
 import java.util.ArrayDeque;
 
 /** Tells each sender's leader how far its messages have been handled, once that is certified. */
 public final class Acknowledgements {
+    /** About what one takes on a link. */
+    private static final int BYTES = 48;
+
     private record Owed(int group, Delivered delivered) {}
 
-    private final Node node;
-    private final Leaders leaders;
+    private final Rides rides;
     private final ArrayDeque<Owed> owed = new ArrayDeque<>();
 
-    public Acknowledgements(Node node, Leaders leaders) {
-        this.node = node;
-        this.leaders = leaders;
+    public Acknowledgements(Rides rides) {
+        this.rides = rides;
     }
 
     /** Notes that the block with a stamp, or an earlier one, handles a message and all before it. */
@@ -29,10 +29,18 @@ public final class Acknowledgements {
         owed.add(new Owed(message.fromGroup(), new Delivered(message.channel(), message.sequence(), stamp)));
     }
 
+    /** The same for a message that has come again. One that is young was only sent along with the next. */
+    public void repeated(Message message, long stamp) {
+        if (stamp - message.stamp() >= Courier.RESEND_MICROS * 3 / 4) {
+            rides.distrust();
+        }
+        handled(message, stamp);
+    }
+
     public void turn(long ownSeal) {
         while (!owed.isEmpty() && owed.element().delivered().stamp() <= ownSeal) {
             Owed next = owed.remove();
-            node.send(leaders.node(next.group()), next.delivered());
+            rides.send(next.group(), next.delivered(), BYTES);
         }
     }
 }

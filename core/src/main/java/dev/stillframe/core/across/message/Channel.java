@@ -8,9 +8,12 @@ import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The messages from one shard to another, numbered from 1. It knows the rows that keep them in order at both ends. */
 public record Channel(String from, String to) {
+    private static final int PAGE_BYTES = 64 << 10;
+
     /**
      * The sender's row.
      *
@@ -21,6 +24,11 @@ public record Channel(String from, String to) {
     public record Backlog(int group, long sent, long pruned, long bytes) {
         public long count() {
             return sent - pruned;
+        }
+
+        static Backlog read(byte[] row) {
+            Decoder in = new Decoder(row);
+            return new Backlog(in.below(Integer.MAX_VALUE), in.varint(), in.varint(), in.varint());
         }
     }
 
@@ -51,11 +59,7 @@ public record Channel(String from, String to) {
 
     public Backlog backlog(Rows state) {
         byte[] row = state.get(key(StateKeys.Space.CHANNELS));
-        if (row == null) {
-            return new Backlog(0, 0, 0, 0);
-        }
-        Decoder in = new Decoder(row);
-        return new Backlog(in.below(Integer.MAX_VALUE), in.varint(), in.varint(), in.varint());
+        return row == null ? new Backlog(0, 0, 0, 0) : Backlog.read(row);
     }
 
     /** Adds a letter to the sender's state, and returns its number. */
@@ -75,11 +79,30 @@ public record Channel(String from, String to) {
                 : state.scan(outgoingKey(after + 1), outgoingKey(upTo + 1), Integer.MAX_VALUE, maxBytes, false);
     }
 
-    /** The letters of all its kept messages. */
-    public List<Letter> waiting(Rows state) {
+    /** The letters of all its kept messages, a page at a time. */
+    public Stream<Letter> waiting(Rows state) {
         Backlog backlog = backlog(state);
-        return outgoing(state, backlog.pruned(), backlog.sent(), Long.MAX_VALUE).stream()
-                .map(row -> Message.read(new Decoder(row.value())).letter())
+        return Stream.iterate(
+                        page(state, backlog.pruned(), backlog.sent()),
+                        page -> !page.isEmpty(),
+                        page -> page(state, page.getLast().sequence(), backlog.sent()))
+                .flatMap(List::stream)
+                .map(Message::letter);
+    }
+
+    /** Takes the first message out again. The receiver must have none of those that are kept, and never get any. */
+    public void takeBack(WritableRows state, long sequence) {
+        Backlog backlog = backlog(state);
+        state.delete(outgoingKey(sequence));
+        if (sequence == backlog.sent()) {
+            store(state, new Backlog(backlog.group(), backlog.pruned(), backlog.pruned(), 0));
+        }
+    }
+
+    /** The first few kept messages after one number and up to another. */
+    public List<Message> page(Rows state, long after, long upTo) {
+        return outgoing(state, after, upTo, PAGE_BYTES).stream()
+                .map(row -> Message.read(new Decoder(row.value())))
                 .toList();
     }
 
@@ -127,7 +150,7 @@ public record Channel(String from, String to) {
         state.put(key(StateKeys.Space.CHANNELS), row.toBytes());
     }
 
-    private byte[] key(StateKeys.Space space) {
+    byte[] key(StateKeys.Space space) {
         return write(space.key()).toBytes();
     }
 

@@ -6,9 +6,11 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.frame.Rides;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Courier {
     private static final int WINDOW_MESSAGES = 1024;
     private static final int SEND_BYTES = 1 << 20;
-    private static final long RESEND_MICROS = 200_000;
+    static final long RESEND_MICROS = 200_000;
     private static final long SILENT_MICROS = 1_500_000;
 
     /** A channel with messages that may not have arrived. */
@@ -53,14 +55,16 @@ public final class Courier {
     private final Node node;
     private final Ledger ledger;
     private final Leaders leaders;
+    private final Rides rides;
     private final Map<Channel, Progress> busy = new LinkedHashMap<>();
     private final Map<Channel, Delivered> prunable = new LinkedHashMap<>();
     private Homes homes = Homes.NONE;
 
-    public Courier(Node node, Ledger ledger, Leaders leaders) {
+    public Courier(Node node, Ledger ledger, Leaders leaders, Rides rides) {
         this.node = node;
         this.ledger = ledger;
         this.leaders = leaders;
+        this.rides = rides;
         rearranged();
     }
 
@@ -179,6 +183,7 @@ public final class Courier {
         if (unanswered
                 && (leaders.term(progress.group) != progress.leaderTerm
                         || node.timers().isDue(progress.resendAt))) {
+            rides.distrust();
             progress.sent = progress.delivered;
         } else if (progress.sent >= progress.posted
                 || progress.checkedHeight == ledger.certified().height()) {
@@ -210,9 +215,8 @@ public final class Courier {
         long sent = channel.backlog(state).sent();
         List<Entry> rows = channel.outgoing(state, after, Math.min(sent, upTo), SEND_BYTES);
         if (!rows.isEmpty()) {
-            node.send(
-                    leaders.node(group),
-                    new Deliver(rows.stream().map(Entry::value).toList(), sent, removed != null));
+            var deliver = new Deliver(rows.stream().map(Entry::value).toList(), sent, removed != null);
+            rides.send(group, deliver, Range.bytesOf(rows));
         }
         return rows.size();
     }

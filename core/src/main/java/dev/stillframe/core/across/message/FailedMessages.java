@@ -21,7 +21,7 @@ public final class FailedMessages {
     private static final int PAGE_BYTES = 1 << 20;
     private static final Pattern ID = Pattern.compile("([^:]+):([^:]+):(\\d{1,18})");
 
-    /** @param discarded how many rejected messages found no room, since an operator last cleared this */
+    /** @param discarded how many rejected messages 0.2.0 had no room for, since an operator last cleared this */
     public record Totals(long count, long bytes, long discarded) {
         static final Totals NONE = new Totals(0, 0, 0);
 
@@ -51,7 +51,7 @@ public final class FailedMessages {
      * Keeps a message, or returns false if it must stay in its queue for want of room.
      *
      * <p>A handler that rejects a message means to, and may do so all day. So rejections take only half of the room,
-     * and past that are counted rather than kept or left to block their queue.
+     * and cannot make the failures of other queues wait.
      */
     public static boolean keep(WritableRows state, FailedMessage failed, long roomBytes) {
         String shard = failed.message().channel().to();
@@ -63,10 +63,7 @@ public final class FailedMessages {
             add(state, shard, new Totals(1, bytesOf(failed, row), 0));
             return true;
         }
-        if (rejected) {
-            add(state, shard, new Totals(0, 0, 1));
-        }
-        return rejected;
+        return false;
     }
 
     public static void remove(WritableRows state, FailedMessage failed) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param sender the plain name of the sending service
  * @param argument the handler's argument, or a callback's context
  * @param callback the sender's method that wants the outcome, if any
- * @param context what that method is given beside the outcome
+ * @param context what that method is given beside the outcome. With none, it may hold the time of a timer
  * @param reply the outcome, if this message calls a callback
  */
 public record Letter(
@@ -42,6 +42,17 @@ public record Letter(
         if (reply != null) {
             Result.write(reply, out);
         }
+    }
+
+    /** A timer's letter as it is sent. 0.2.0 ignores the context of a letter with no callback. */
+    public Letter dueAt(long micros) {
+        return new Letter(
+                sender, method, argument, null, new Encoder().varint(micros).toBytes(), null);
+    }
+
+    /** The earliest time that its handler may see, since the receiver's group may be behind the sender's. */
+    public long dueMicros() {
+        return callback != null || context.length == 0 ? 0 : new Decoder(context).varint();
     }
 
     /** What its method must be. */

@@ -1,5 +1,6 @@
 package dev.stillframe.core.across.message;
 
+import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
@@ -7,17 +8,57 @@ import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message for later. It is two rows of its sender's shard: one in the order of time, and one by which to cancel it.
  * When its time comes, one block deletes both and posts the letter, so it is sent once whoever leads.
  *
- * @param toGroup where the receiver lay when this was set
+ * @param channel its addressee is the shard that had the argument's key when this was set
+ * @param toGroup where that shard lay then
+ * @param ownerHash that of the shard key of the update that set it, which it follows through a resharding
+ * @param old whether it was set under cluster version 2, which recorded no owner
  */
-public record Timer(Channel channel, long id, long dueMicros, int toGroup, Letter letter) {
-    private static final int PAGE_BYTES = 1 << 20;
+public record Timer(
+        Channel channel, long id, long dueMicros, int toGroup, Letter letter, OptionalLong ownerHash, boolean old) {
+    private static final int MOST_OLD_SEARCHED = 20_000;
+    private static final int PAGE_ROWS = 100;
+    private static final int PAGE_BYTES = 32 << 10;
+
+    /** A point in the order in which timers are sent. No two timers of a cluster share one. */
+    public record Place(long dueMicros, long id) implements Comparable<Place> {
+        public static final Place FIRST = new Place(0, 0);
+        public static final Place END = new Place(Long.MAX_VALUE, 0);
+
+        public Place next() {
+            return new Place(dueMicros, id + 1);
+        }
+
+        public boolean isBefore(Place other) {
+            return compareTo(other) < 0;
+        }
+
+        public Place orEarlier(Place other) {
+            return isBefore(other) ? this : other;
+        }
+
+        @Override
+        public int compareTo(Place other) {
+            return dueMicros != other.dueMicros ? Long.compare(dueMicros, other.dueMicros) : Long.compare(id, other.id);
+        }
+    }
+
+    public Place place() {
+        return new Place(dueMicros, id);
+    }
 
     /** A time on the cluster's clock, rounded up. One that no clock will reach, or that is long past, is clamped. */
     public static long microsOf(Instant when) {
@@ -30,19 +71,87 @@ public record Timer(Channel channel, long id, long dueMicros, int toGroup, Lette
         return StateKeys.firstNames(state, StateKeys.Space.TIMERS);
     }
 
-    /** A shard's first timers that are due by a time. */
-    public static List<Timer> due(Rows state, String shard, long micros, int limit) {
-        return page(state, key(shard, 0, 0), key(shard, micros, Long.MAX_VALUE), limit);
+    /** The shards whose timers are this group's to change. */
+    public static List<String> activeShards(Rows state) {
+        return shards(state).stream()
+                .filter(shard -> !Move.isPaused(state, shard))
+                .toList();
+    }
+
+    /** When a shard's first timer is due. It must have one. */
+    public static long firstDueMicros(Rows state, String shard) {
+        return page(state, shard, Place.FIRST, Place.END, 1).getFirst().dueMicros();
     }
 
     /** Every timer of a shard, a page at a time. */
     public static Stream<Timer> all(Rows state, String shard) {
-        byte[] end = key(shard, Long.MAX_VALUE, Long.MAX_VALUE);
+        return between(state, shard, Place.FIRST, Place.END);
+    }
+
+    /** A shard's timers from one place and before another, a page at a time. */
+    public static Stream<Timer> between(Rows state, String shard, Place from, Place until) {
         return Stream.iterate(
-                        due(state, shard, Long.MAX_VALUE, 1000),
+                        page(state, shard, from, until, PAGE_ROWS),
                         timers -> !timers.isEmpty(),
-                        timers -> page(state, StateKeys.after(timers.getLast().key()), end, 1000))
+                        timers -> page(state, shard, timers.getLast().place().next(), until, PAGE_ROWS))
                 .flatMap(List::stream);
+    }
+
+    /** The first timers of several shards from a place on, in order. They are about a mebibyte at most. */
+    public static List<Timer> first(Rows state, List<String> shards, Place from, int most) {
+        record Head(Timer timer, Iterator<Timer> rest) {}
+        var heads = new PriorityQueue<Head>(
+                Comparator.comparing(head -> head.timer().place()));
+        Consumer<Iterator<Timer>> offer = rest -> {
+            if (rest.hasNext()) {
+                heads.add(new Head(rest.next(), rest));
+            }
+        };
+        shards.forEach(
+                shard -> offer.accept(between(state, shard, from, Place.END).iterator()));
+        List<Timer> first = new ArrayList<>();
+        for (long bytes = 0; !heads.isEmpty() && first.size() < most && bytes < 1 << 20; ) {
+            Head head = heads.remove();
+            first.add(head.timer());
+            bytes += head.timer().letter().bytes();
+            offer.accept(head.rest());
+        }
+        return first;
+    }
+
+    /** The highest id among a shard's timers, or 0. One that is set later has a higher one. */
+    public static long newestId(Rows state, String shard) {
+        List<Place> newest = byId(state, shard, 0, 1, true);
+        return newest.isEmpty() ? 0 : newest.getFirst().id();
+    }
+
+    /** The places of the first timers that a shard has set since the one with an id. */
+    public static List<Place> setSince(Rows state, String shard, long id, int most) {
+        return byId(state, shard, id + 1, most, false);
+    }
+
+    /** Whether a shard has an old timer for another, or too many old ones to tell. The old ones have the lowest ids. */
+    public static boolean mayHaveOldOneForAnother(Rows state, String shard) {
+        List<Timer> old = byId(state, shard, 0, MOST_OLD_SEARCHED, false).stream()
+                .map(place -> at(state, shard, place))
+                .takeWhile(Timer::old)
+                .toList();
+        return old.size() == MOST_OLD_SEARCHED
+                || old.stream().anyMatch(timer -> !timer.channel.to().equals(shard));
+    }
+
+    public Timer on(Channel other) {
+        return new Timer(other, id, dueMicros, toGroup, letter, ownerHash, old);
+    }
+
+    public static @Nullable Timer find(Rows state, String shard, long id) {
+        byte[] due = state.get(idKey(shard, id));
+        return due == null ? null : at(state, shard, new Place(new Decoder(due).varint(), id));
+    }
+
+    /** There must be one. */
+    public static Timer at(Rows state, String shard, Place place) {
+        return page(state, shard, place, place.next(), 1).getFirst();
     }
 
     /** Returns whether the shard had a timer with this id that was still waiting. */
@@ -59,13 +168,28 @@ public record Timer(Channel channel, long id, long dueMicros, int toGroup, Lette
     public void store(WritableRows state) {
         Encoder row = new Encoder().string(channel.to()).varint(toGroup);
         letter.write(row);
-        state.put(key(), row.toBytes());
+        if (!old) {
+            ownerHash.ifPresentOrElse(row::i64, () -> row.u8(0));
+        }
+        state.put(key(channel.from(), dueMicros, id), row.toBytes());
         state.put(idKey(channel.from(), id), new Encoder().varint(dueMicros).toBytes());
     }
 
-    private static List<Timer> page(Rows state, byte[] from, byte[] to, int limit) {
-        return state.scan(from, to, limit, PAGE_BYTES, false).stream()
+    private static List<Timer> page(Rows state, String shard, Place from, Place until, int limit) {
+        if (!from.isBefore(until)) {
+            return List.of();
+        }
+        byte[] start = key(shard, from.dueMicros(), from.id());
+        return state.scan(start, key(shard, until.dueMicros(), until.id()), limit, PAGE_BYTES, false).stream()
                 .map(Timer::read)
+                .toList();
+    }
+
+    private static List<Place> byId(Rows state, String shard, long fromId, int limit, boolean backward) {
+        return state.scan(idKey(shard, fromId), idKey(shard, Long.MAX_VALUE), limit, Long.MAX_VALUE, backward).stream()
+                .map(row -> new Place(
+                        new Decoder(row.value()).varint(),
+                        new Decoder(row.key(), row.key().length - Long.BYTES, Long.BYTES).i64()))
                 .toList();
     }
 
@@ -75,11 +199,11 @@ public record Timer(Channel channel, long id, long dueMicros, int toGroup, Lette
         key.skip(StateKeys.Space.TIMERS.key().size());
         Channel channel = new Channel(key.string(), in.string());
         long dueMicros = key.i64();
-        return new Timer(channel, key.i64(), dueMicros, in.below(Integer.MAX_VALUE), Letter.read(in));
-    }
-
-    private byte[] key() {
-        return key(channel.from(), dueMicros, id);
+        int toGroup = in.below(Integer.MAX_VALUE);
+        Letter letter = Letter.read(in);
+        boolean old = in.remaining() == 0;
+        OptionalLong ownerHash = in.remaining() == Long.BYTES ? OptionalLong.of(in.i64()) : OptionalLong.empty();
+        return new Timer(channel, key.i64(), dueMicros, toGroup, letter, ownerHash, old);
     }
 
     private static byte[] key(String shard, long dueMicros, long id) {

@@ -16,7 +16,11 @@ public record Triage(Verb verb, String name) {
         DROP,
 
         /** Lets the messages of a stalled queue fail, if they cannot run. */
-        SKIP
+        SKIP,
+
+        /** Its name is a {@link TimerQuery}. */
+        LIST_TIMERS,
+        CANCEL_TIMERS
     }
 
     public static Triage read(Decoder in) {

@@ -24,7 +24,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One term's work on moves. While none is under way, it looks up two rows for each block and does nothing else. */
+/** One term's work on moves. While none is under way, it looks up three rows for each block and does nothing else. */
 public final class Mover {
     /** How long the reason for giving up is the answer to the same command. */
     public static final long TOLD_MICROS = 2_000_000;
@@ -76,6 +76,7 @@ public final class Mover {
         if (seenHeight != ledger.certified().height()) {
             seenHeight = ledger.certified().height();
             notice(ledger.certified().state());
+            Retirement.endIfPassedOver(ledger.certified().state(), node, steps);
         }
         if (!moves.isEmpty() && node.timers().isDue(repeatAt)) {
             repeatAt = node.now() + REPEAT_MICROS;
@@ -126,8 +127,8 @@ public final class Mover {
     }
 
     /** Readies this group for its removal, and answers with what that still waits for. */
-    public Answer retire(WritableRows state, Catalog catalog, long stamp) throws Refusal {
-        List<String> waiting = Retirement.request(state, catalog, stamp, node, forwarding);
+    public Answer retire(WritableRows state, Catalog catalog, long stamp, long epoch) throws Refusal {
+        List<String> waiting = Retirement.request(state, catalog, stamp, epoch, node, forwarding);
         return new Answer(Json.object(out -> {
             out.writeFieldName("waiting");
             out.writeArray(waiting.toArray(String[]::new), 0, waiting.size());

@@ -18,22 +18,52 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** A group's last steps before it is removed: it takes no more shards, and waits until nothing leads to it. */
+/**
+ * A group's last steps before it is removed: it takes no more shards, and waits until nothing leads to it. That holds for
+ * one epoch. If the cluster agrees on another change as the next, the group goes on as before.
+ */
 public final class Retirement {
+    /** Release 0.2.0 named no epoch, and its retirements never end. */
+    public static final long ANY_EPOCH = Long.MAX_VALUE;
+
     private Retirement() {}
 
     public static boolean hasBegun(Rows state) {
         return state.get(key()) != null;
     }
 
+    static void endIfPassedOver(Rows certified, Node node, Steps steps) {
+        if (hasBegun(certified) && epochOf(certified) < node.topology().epoch()) {
+            steps.take("(retirement)", 0, edit -> {
+                if (epochOf(edit.state()) < node.topology().epoch()) {
+                    edit.state().delete(key());
+                }
+            });
+        }
+    }
+
+    /** The epoch that it holds for, or -1 if it has not begun. */
+    private static long epochOf(Rows state) {
+        byte[] row = state.get(key());
+        if (row == null) {
+            return -1;
+        }
+        return row.length == Long.BYTES ? ANY_EPOCH : new Decoder(row, Long.BYTES, Long.BYTES).i64();
+    }
+
     /**
-     * Begins it, or says what it still waits for. Once that is nothing, it stays so.
+     * Begins it, or says what it still waits for. Once that is nothing, it stays so until the epoch ends.
      *
      * @param stamp that of the block whose state is given
      */
-    static List<String> request(WritableRows state, Catalog catalog, long stamp, Node node, Forwarding forwarding)
+    static List<String> request(
+            WritableRows state, Catalog catalog, long stamp, long epoch, Node node, Forwarding forwarding)
             throws Refusal {
-        if (!hasBegun(state)) {
+        if (epoch < node.topology().epoch()) {
+            throw new Refusal(
+                    Code.BAD_REQUEST, "the cluster has changed meanwhile, so this copy of cluster.toml is out of date");
+        }
+        if (epochOf(state) < epoch) {
             List<String> moves = Move.isBarred(state)
                     ? List.of("a service is being resharded")
                     : Move.all(state).stream().map(Move::describe).toList();
@@ -41,7 +71,8 @@ public final class Retirement {
                 return moves;
             }
             requireEmpty(state, catalog, node.group());
-            state.put(key(), new Encoder().i64(stamp).toBytes());
+            Encoder row = new Encoder().i64(stamp);
+            state.put(key(), (epoch == ANY_EPOCH ? row : row.i64(epoch)).toBytes());
         }
         long begun = new Decoder(Objects.requireNonNull(state.get(key()))).i64();
         List<String> waiting = new ArrayList<>();

@@ -22,6 +22,7 @@ public final class ShardRows {
             StateKeys.Space.KEYED_BUNDLES,
             StateKeys.Space.CHANNELS,
             StateKeys.Space.OUTGOING,
+            StateKeys.Space.MERGED_QUEUES,
             StateKeys.Space.FAILED,
             StateKeys.Space.FAILED_TOTALS,
             StateKeys.Space.TIMERS,

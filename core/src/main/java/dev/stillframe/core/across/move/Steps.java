@@ -4,8 +4,11 @@ import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 
 /** A leader's way from its moves into its blocks. One step about each subject waits at a time, so repeats cannot pile up. */
 public final class Steps {
@@ -23,6 +26,12 @@ public final class Steps {
         void adoptReceipts(String shard, Entry row, int group);
 
         void disownReceipts(byte[] key);
+
+        /** Copies each of a row's idempotency keys to the one of some heirs that is named for its shard key's hash. */
+        void bequeathReceipts(Entry row, int group, List<String> heirs, LongFunction<String> ownerOf);
+
+        /** Takes the idempotency keys out of a row whose shard keys' hashes its shard does not own. */
+        void thinReceipts(Entry row, LongPredicate owned);
     }
 
     /** Runs a step in a block that is stamped after a stamp, and calls back once that block is in the log. */

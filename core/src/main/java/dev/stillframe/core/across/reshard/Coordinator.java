@@ -98,12 +98,11 @@ final class Coordinator {
 
     /** Why this very request has just failed, if it has. */
     @Nullable
-    String whyGivenUp(String service, int shards, Map<String, String> keys) {
+    String whyGivenUp(String service, int shards) {
         GivenUp last = givenUp;
         boolean same = last != null
                 && last.plan().service().equals(service)
-                && last.plan().shards() == shards
-                && last.plan().keys().equals(keys);
+                && last.plan().shards() == shards;
         return last == null || !same || node.now() - last.at() > Mover.TOLD_MICROS
                 ? null
                 : service + " keeps its " + last.plan().holders().size() + " shards, since " + last.reason();

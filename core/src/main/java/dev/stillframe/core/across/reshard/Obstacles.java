@@ -6,11 +6,16 @@ import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
@@ -56,7 +61,7 @@ final class Obstacles {
     }
 
     /** Whether it has a handler or a callback, or this group has exchanged messages with it. */
-    static boolean hasMessages(Rows state, List<Shard> shards) {
+    private static boolean hasMessages(Rows state, List<Shard> shards) {
         Set<String> names = shards.stream().map(Shard::name).collect(Collectors.toSet());
         return shards.getFirst().service().methods().stream()
                         .anyMatch(method -> method.isLinked() && method.kind() != ServiceMethod.Kind.READ)
@@ -65,13 +70,25 @@ final class Obstacles {
     }
 
     /** What must hold when a group begins. */
-    static @Nullable String atFirst(Rows state, Catalog catalog, Plan plan, int group) {
+    static @Nullable String atFirst(Rows state, Catalog catalog, Plan plan, Settings settings) {
+        int group = settings.group();
         List<Shard> shards = Objects.requireNonNullElse(catalog.service(plan.service()), List.of());
         if (shards.size() != plan.holders().size()
                 || shards.stream()
                         .anyMatch(shard ->
                                 (shard.group() == group) != (plan.holders().get(shard.index()) == group))) {
             return "its shards have just changed: try again";
+        }
+        String unowned = unownedRows(state, shards);
+        if (unowned != null) {
+            return unowned;
+        }
+        // A shard that lies elsewhere may have only part of its rows here, since they are being copied or purged.
+        if (shards.stream()
+                .filter(shard -> shard.group() == group)
+                .anyMatch(shard -> Timer.mayHaveOldOneForAnother(state, shard.name()))) {
+            return "it has timers from before `stillframe upgrade`, and nothing says whose they are. Let them run, or"
+                    + " set them again. `stillframe timers list --from " + plan.service() + "` shows them";
         }
         for (Move move : Move.all(state)) {
             if (move.phase() != Move.Phase.PURGING || (plan.covers(move.shard()) && !catalog.isShard(move.shard()))) {
@@ -90,16 +107,42 @@ final class Obstacles {
                 return "another service has the name " + name;
             }
         }
-        return atLast(state, shards, plan);
+        return atLast(state, shards, plan, settings.topology());
+    }
+
+    /** Only a declaration says which new shard a row is for. */
+    private static @Nullable String unownedRows(Rows state, List<Shard> shards) {
+        List<TableType> tables = shards.getFirst().service().tables();
+        List<TableType> silent =
+                tables.stream().filter(table -> !table.saysWhoseItsRowsAre()).toList();
+        if (!silent.isEmpty()) {
+            return "nothing says whose the rows of "
+                    + silent.stream().map(TableType::toString).collect(Collectors.joining(", "))
+                    + " are. Deploy a version that ends each Table.of(...) with .shardedByKey(), with .shardedBy(\"field\") if the"
+                    + " shard key is a field of its key, or with .perShard() if each shard keeps it for itself";
+        }
+        return tables.stream()
+                .filter(table -> table.owner() == null
+                        && shards.stream()
+                                .anyMatch(shard -> !StateKeys.ofTable(state, shard.prefixOf(table), 1)
+                                        .isEmpty()))
+                .findFirst()
+                .map(Obstacles::perShardRows)
+                .orElse(null);
+    }
+
+    static String perShardRows(TableType table) {
+        return table
+                + " is each shard's own and has rows, which no new shard could take over. Keep them for each shard key"
+                + " in another table and empty this one, or only move the shards";
     }
 
     /** What must still hold when it is frozen. */
-    static @Nullable String atLast(Rows state, List<Shard> shards, Plan plan) {
-        if (plan.merges() && hasMessages(state, shards)) {
-            return "it sends or handles messages, whose queues cannot be merged. Move its shards into one group instead";
-        }
-        if (Timer.shards(state).stream().anyMatch(plan::covers)) {
-            return "it has timers, and nothing says which new shard may cancel each. Try again when none waits";
+    static @Nullable String atLast(Rows state, List<Shard> shards, Plan plan, Topology topology) {
+        if (topology.version() < Version.THIRD
+                && ((plan.merges() && hasMessages(state, shards))
+                        || Timer.shards(state).stream().anyMatch(plan::covers))) {
+            return "0.2.0 cannot take its timers or queues along: first run `stillframe upgrade`";
         }
         return FailedMessages.shards(state).stream().anyMatch(plan::covers)
                 ? "it has failed messages. Retry or drop them first"

@@ -1,9 +1,9 @@
 package dev.stillframe.core.across.reshard;
 
-import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.MergedQueues;
+import dev.stillframe.core.across.message.TimerSorting;
 import dev.stillframe.core.across.move.Bookmark;
 import dev.stillframe.core.across.move.Copy;
-import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.move.ShardRows;
 import dev.stillframe.core.across.move.Steps;
@@ -13,6 +13,7 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Code;
@@ -21,6 +22,7 @@ import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +54,7 @@ final class Participant {
 
     /** The row with which a group begins. */
     Reshard first(Rows state, Catalog catalog, Plan plan) throws Refusal {
-        String obstacle = Obstacles.atFirst(state, catalog, plan, node.group());
+        String obstacle = Obstacles.atFirst(state, catalog, plan, node.settings());
         if (obstacle != null) {
             throw new Refusal(Code.BAD_REQUEST, obstacle);
         }
@@ -98,7 +100,12 @@ final class Participant {
                             "a resharding was decided before " + Topology.groupName(node.group()) + " was ready");
                 }
                 if (done) {
-                    edit.place(own.plan().appliedTo(Homes.of(edit.state())));
+                    Plan plan = own.plan();
+                    MergedQueues.settle(
+                            edit.state(), plan.service(), plan.holders().size(), plan.shards());
+                    TimerSorting.begin(
+                            edit.state(), plan.service(), plan.holders().size(), plan.shards());
+                    edit.place(plan.appliedTo(Homes.of(edit.state())));
                 }
                 new Reshard(
                                 own.plan(),
@@ -114,7 +121,10 @@ final class Participant {
     /** Called when its certified row has changed, and from time to time. */
     void pursue(Reshard own) {
         if (own.isDecided()) {
-            steps.take(ROWS, 0, this::purge);
+            Catalog catalog = catalogs.of(state());
+            List<Shard> shards =
+                    catalog == null ? null : catalog.service(own.plan().service());
+            steps.take(ROWS, 0, edit -> purge(edit, own.plan().id(), shards));
             return;
         }
         Sorter rows = sorterOf(own);
@@ -135,13 +145,13 @@ final class Participant {
                 node.group(),
                 own.progress(),
                 frozen ? own.phase() == Reshard.Phase.SEALED : caughtUp,
-                Channel.all(state).stream()
-                        .filter(channel -> own.touches(channel) && !Move.isPartial(state, channel.from()))
-                        .mapToLong(channel -> channel.backlog(state).sent())
+                MergedQueues.sent(state).entrySet().stream()
+                        .filter(sent -> own.touches(sent.getKey()))
+                        .mapToLong(sent -> sent.getValue().sent())
                         .sum(),
-                Channel.allIncoming(state).stream()
-                        .filter(channel -> own.touches(channel) && !Move.isPartial(state, channel.to()))
-                        .mapToLong(channel -> channel.received(state))
+                MergedQueues.received(state).entrySet().stream()
+                        .filter(received -> own.touches(received.getKey()))
+                        .mapToLong(Map.Entry::getValue)
                         .sum(),
                 own.bookmark().rows(),
                 problem,
@@ -165,7 +175,7 @@ final class Participant {
             steps.take(PHASE, order.stamp(), edit -> {
                 if (Reshard.of(edit.state()) == null
                         && Arrays.equals(edit.state().get(Deployment.key()), deployment)
-                        && Obstacles.atFirst(edit.state(), catalog, plan, node.group()) == null) {
+                        && Obstacles.atFirst(edit.state(), catalog, plan, node.settings()) == null) {
                     first.store(edit.state());
                 }
             });
@@ -201,14 +211,14 @@ final class Participant {
             problem = Topology.groupName(node.group()) + " has no room for a second copy of its shards ("
                     + node.limits().describe(Limit.STATE_HEAP_PERCENT) + "). Move others away first";
         } else if (frozen) {
-            problem = Obstacles.atLast(state(), rows.shards(), own.plan());
+            problem = Obstacles.atLast(state(), rows.shards(), own.plan(), node.topology());
         }
         if (copy == null || problem != null) {
             return;
         }
         caughtUp = copy.isWhole();
         copyingFrom = own.bookmark();
-        node.host().bulkWorker().submit(() -> rows.sort(copy.changes(), own.bookmark()), sorted -> {
+        node.host().bulkWorker().submit(() -> rows.sort(copy.changes()), sorted -> {
             if (id == own.plan().id() && sorted.misfit() != null) {
                 problem = sorted.misfit();
             } else if (id == own.plan().id()) {
@@ -235,23 +245,35 @@ final class Participant {
                 edit.state().put(put.key(), put.value());
             }
         }
-        sorted.keys().forEach(keys -> edit.adoptReceipts(keys.shard(), keys.row(), node.group()));
+        sorted.keys().forEach(keys -> edit.bequeathReceipts(keys.row(), node.group(), keys.heirs(), keys.ownerOf()));
         boolean sealed = from.phase() == Reshard.Phase.FROZEN && now.progress() == from.progress() && copy.isWhole();
         now.at(copy.to())
                 .in(sealed ? Reshard.Phase.SEALED : now.phase(), now.round())
                 .store(edit.state());
     }
 
-    private void purge(Steps.Edit edit) {
+    /** Without {@code shards}, the copies of idempotency keys are left to expire. */
+    private void purge(Steps.Edit edit, long planId, @Nullable List<Shard> shards) {
         Reshard own = Reshard.of(edit.state());
-        if (own == null || !own.isDecided()) {
+        if (own == null || !own.isDecided() || own.plan().id() != planId) {
+            return;
+        }
+        Bookmark at = own.bookmark();
+        if (at.next() != null && shards != null) {
+            byte[] next = KeyThinning.step(
+                    edit,
+                    own.plan(),
+                    shards.getFirst().service(),
+                    at.next(),
+                    node.settings().logUnitBytes());
+            own.at(new Bookmark(at.height(), at.stamp(), next, at.rows())).store(edit.state());
             return;
         }
         ShardRows.Page page = new ShardRows(own.tables(), List.of())
                 .purge(edit, node.settings().logUnitBytes());
-        if (page.next() == null) {
+        if (page.next() == null && TimerSorting.of(edit.state()) == null) {
             Reshard.forget(edit.state());
-        } else {
+        } else if (!page.rows().isEmpty()) {
             own.at(own.bookmark().counting(page.rows().size())).store(edit.state());
         }
     }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.across.reshard;
 
+import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -7,9 +8,6 @@ import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -17,33 +15,22 @@ import java.util.stream.IntStream;
  *
  * @param id the stamp at which it began, which becomes the service's generation
  * @param holders the group of each of the old shards. The first decides
- * @param keys for each table that has rows, the {@link RowKey} that holds their shard key
  * @param groups all that take part
  */
-public record Plan(
-        String service,
-        long id,
-        int shards,
-        List<Integer> holders,
-        SortedMap<String, String> keys,
-        List<Integer> groups) {
+public record Plan(String service, long id, int shards, List<Integer> holders, List<Integer> groups) {
     static Plan read(Decoder in) {
         var plan = new Plan(
-                in.string(), in.i64(), in.below(Homes.MOST_SHARDS + 1), readGroups(in), readKeys(in), readGroups(in));
+                in.string(), in.i64(), in.below(Homes.MOST_SHARDS + 1), readGroups(in), readGroups(skipGuesses(in)));
         if (plan.shards == 0 || plan.holders.isEmpty()) {
             throw new MalformedException("a service cannot have no shards");
         }
         return plan;
     }
 
-    public static SortedMap<String, String> readKeys(Decoder in) {
-        SortedMap<String, String> keys = new TreeMap<>();
-        in.list(_ -> Map.entry(in.string(), in.string())).forEach(key -> keys.put(key.getKey(), key.getValue()));
-        return keys;
-    }
-
-    public static Encoder writeKeys(SortedMap<String, String> keys, Encoder out) {
-        return out.list(keys.entrySet(), (key, _) -> out.string(key.getKey()).string(key.getValue()));
+    /** Release 0.2.0 listed the shard keys that it had guessed. The list keeps its place in the format, and is now empty. */
+    public static Decoder skipGuesses(Decoder in) {
+        in.list(_ -> in.string() + in.string());
+        return in;
     }
 
     private static List<Integer> readGroups(Decoder in) {
@@ -52,7 +39,7 @@ public record Plan(
 
     Encoder write(Encoder out) {
         out.string(service).i64(id).varint(shards).list(holders, (group, _) -> out.varint(group));
-        return writeKeys(keys, out).list(groups, (group, _) -> out.varint(group));
+        return out.varint(0).list(groups, (group, _) -> out.varint(group));
     }
 
     int coordinator() {
@@ -65,8 +52,8 @@ public record Plan(
 
     /** Whether a shard of this name is the service's, before or after. */
     public boolean covers(String shard) {
-        String index = shard.startsWith(service + "-") ? shard.substring(service.length() + 1) : "";
-        return index.matches("\\d{1,9}") && Integer.parseInt(index) < Math.max(shards, holders.size());
+        int index = MergedQueues.indexOf(service, shard);
+        return index >= 0 && index < Math.max(shards, holders.size());
     }
 
     /** The new shards among which an old one's rows end up. */

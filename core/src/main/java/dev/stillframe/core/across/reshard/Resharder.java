@@ -7,6 +7,7 @@ import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -15,7 +16,6 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,9 +74,7 @@ public final class Resharder {
      *
      * @param stamp that of the block whose state is given
      */
-    public Answer request(
-            WritableRows state, Catalog catalog, long stamp, String service, int wanted, SortedMap<String, String> keys)
-            throws Refusal {
+    public Answer request(WritableRows state, Catalog catalog, long stamp, String service, int wanted) throws Refusal {
         List<Shard> shards = Obstacles.shardsOf(catalog, service);
         Reshard own = Reshard.of(state);
         if (shards.getFirst().group() != node.group()) {
@@ -92,7 +90,7 @@ public final class Resharder {
         if (own == null && shards.size() == wanted) {
             return progress("done", 0);
         }
-        String givenUp = coordinator.whyGivenUp(service, wanted, keys);
+        String givenUp = coordinator.whyGivenUp(service, wanted);
         if (givenUp != null && (own == null || own.isDecided()) && shards.size() != wanted) {
             throw new Refusal(Code.BAD_REQUEST, givenUp);
         }
@@ -102,7 +100,6 @@ public final class Resharder {
                     stamp,
                     wanted,
                     shards.stream().map(Shard::group).toList(),
-                    keys,
                     node.topology().groupNumbers());
             requireSound(plan, catalog.homes());
             Obstacles.requireNoShardNumbers(state, catalog, shards.getFirst().service());
@@ -111,6 +108,15 @@ public final class Resharder {
         return own != null && own.isDecided()
                 ? progress("deleting", own.bookmark().rows())
                 : progress("copying", coordinator.copiedRows());
+    }
+
+    /** The group of each of a service's shards. */
+    public static Answer describe(Rows state, Catalog catalog, String service) throws Refusal {
+        List<Shard> shards = Obstacles.shardsOf(catalog, service);
+        return new Answer(Json.object(out -> {
+            out.writeFieldName("holders");
+            out.writeArray(shards.stream().mapToInt(Shard::group).toArray(), 0, shards.size());
+        }));
     }
 
     public Stream<String> warnings() {

@@ -1,7 +1,7 @@
 package dev.stillframe.core.across.reshard;
 
-import dev.stillframe.core.across.move.Bookmark;
 import dev.stillframe.core.across.move.ShardRows;
+import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limits;
@@ -11,13 +11,16 @@ import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts one group's rows of a service into its new shards. Any one thread may use it. */
@@ -25,14 +28,13 @@ final class Sorter {
     /** A row for a new table, whose value is null if it must not be there. */
     record Put(byte[] key, byte @Nullable [] value) {}
 
-    /** An old shard's row of idempotency keys, for a new one. */
-    record Keys(String shard, Entry row) {}
+    /** An old shard's row of idempotency keys, the other shards that may need some, and who owns a shard key's hash. */
+    record Keys(Entry row, List<String> heirs, LongFunction<String> ownerOf) {}
 
     /** {@code misfit} says why a row fits no new shard, if one does not. */
     record Sorted(List<Put> puts, List<Keys> keys, @Nullable String misfit) {}
 
-    private record Source(
-            Shard shard, TableType table, @Nullable RowKey key) {}
+    private record Source(Shard shard, TableType table) {}
 
     private final Plan plan;
     private final Limits limits;
@@ -49,11 +51,7 @@ final class Sorter {
         this.own = shards.stream().filter(shard -> shard.group() == group).toList();
         this.next = shards.getFirst().placement().with(plan.appliedTo(homes)).shardsOf(service);
         for (TableType table : service.tables()) {
-            RowKey key = RowKey.all(table).stream()
-                    .filter(part -> part.name().equals(plan.keys().get(table.name())))
-                    .findAny()
-                    .orElse(null);
-            own.forEach(shard -> sources.put(shard.prefixOf(table), new Source(shard, table, key)));
+            own.forEach(shard -> sources.put(shard.prefixOf(table), new Source(shard, table)));
         }
     }
 
@@ -81,8 +79,8 @@ final class Sorter {
         return new ShardRows(oldTables(), own.stream().map(Shard::name).toList());
     }
 
-    /** This runs service code. {@code before} says which of the rows may have been sorted already. */
-    Sorted sort(Changes changes, Bookmark before) {
+    /** This runs service code. */
+    Sorted sort(Changes changes) {
         List<Put> puts = new ArrayList<>();
         List<Keys> keys = new ArrayList<>();
         for (Changes.Cursor cursor = changes.cursor(); cursor.next(); ) {
@@ -92,52 +90,53 @@ final class Sorter {
                 continue;
             }
             Source source = Objects.requireNonNull(sources.get(StateKeys.tableOf(row.key())));
-            int heir = cursor.isDelete() ? -1 : heirOf(source, row);
-            if (heir < 0 && !cursor.isDelete()) {
-                return new Sorted(List.of(), List.of(), misfit(source));
+            if (cursor.isDelete()) {
+                // A row that is gone may have been one that fits nowhere.
+                plan.heirsOf(source.shard().index())
+                        .forEach(heir -> puts.add(new Put(keyIn(next.get(heir), source.table(), row.key()), null)));
+                continue;
             }
-            // A row whose value holds its shard key may have been in another new shard.
-            boolean elsewhere = cursor.isDelete()
-                    || (before.covers(row.key())
-                            && source.key() != null
-                            && !source.key().isInKey());
-            plan.heirsOf(source.shard().index())
-                    .filter(index -> index == heir || elsewhere)
-                    .forEach(index -> puts.add(new Put(
-                            keyIn(next.get(index), source.table(), row.key()), index == heir ? row.value() : null)));
+            try {
+                puts.add(new Put(keyIn(next.get(heirOf(source, row.key())), source.table(), row.key()), row.value()));
+            } catch (Refusal e) {
+                return new Sorted(List.of(), List.of(), e.getMessage());
+            }
         }
         return new Sorted(puts, keys, null);
     }
 
-    /** Nothing says whose each key is, so every heir gets them all. */
     private void share(Entry row, List<Keys> keys) {
         Decoder key = new Decoder(row.key());
         key.skip(StateKeys.Space.KEYED_BUNDLES.key().size());
         String name = key.string();
         own.stream()
                 .filter(shard -> shard.name().equals(name))
-                .forEach(shard -> plan.heirsOf(shard.index())
-                        .filter(heir -> heir != shard.index())
-                        .forEach(heir -> keys.add(new Keys(next.get(heir).name(), row))));
+                .forEach(shard -> keys.add(new Keys(
+                        row,
+                        plan.heirsOf(shard.index())
+                                .filter(heir -> heir != shard.index())
+                                .mapToObj(heir -> next.get(heir).name())
+                                .toList(),
+                        hash -> next.get(shard.service().shardOf(hash, plan.shards()))
+                                .name())));
     }
 
-    /** Rows of two shards can have equal keys unless those hold the shard key, so only such are merged. */
-    private int heirOf(Source source, Entry row) {
-        RowKey key = source.key();
-        OptionalLong hash =
-                key == null || (plan.merges() && !key.isInKey()) ? OptionalLong.empty() : key.hashIn(row, limits);
-        ServiceType service = source.shard().service();
-        boolean fits = hash.isPresent()
-                && service.shardOf(hash.getAsLong(), source.shard().count())
-                        == source.shard().index();
-        return fits ? service.shardOf(hash.getAsLong(), plan.shards()) : -1;
-    }
-
-    private static String misfit(Source source) {
-        return source.key() == null
-                ? source.table() + " has rows, and no shard key was chosen for it: try again"
-                : "the " + source.key().name() + " of a row of " + source.table() + " in "
-                        + source.shard().name() + " is not a shard key by which it can be placed";
+    /** A row in the wrong shard stops the change, since it could take the place of the right one. */
+    private int heirOf(Source source, byte[] row) throws Refusal {
+        TableType table = source.table();
+        Shard shard = source.shard();
+        RowOwner owner = table.owner();
+        if (owner == null) {
+            throw new Refusal(Code.BAD_REQUEST, Obstacles.perShardRows(table));
+        }
+        return Arguments.convert(shard, limits, Code.BAD_REQUEST, () -> {
+            Object key = table.key().read(new Decoder(row, Long.BYTES, row.length - Long.BYTES));
+            String misplaced = owner.whyNotIn(key, shard.index(), shard.count());
+            if (misplaced != null) {
+                throw new IllegalArgumentException(misplaced + ". Delete it there first");
+            }
+            return owner.shardOf(key, plan.shards());
+        });
     }
 
     private static byte[] keyIn(Shard shard, TableType table, byte[] old) {

@@ -22,6 +22,11 @@ public enum Limit {
     STEPS(20_000_000, "counted steps of service code in one request"),
     ALLOCATION_BYTES(64 << 20, "counted allocation of service code in one request"),
     UPDATE_CPU_MS(1_000, "processor time for one run of an update"),
+    /**
+     * At 0 every follower checks every block, so one that computes differently is found at the first block that shows it. That
+     * is off because it took 31% more CPU in groups of 7, and each block has one checker anyway. Set it while you suspect a
+     * host's memory or JDK, as the drill does. See "One follower, or all" in journal/outcomes.md.
+     */
     REPRODUCE_ALL_MS(500, "how often every follower reproduces a block, and not just one; 0 for every block"),
     WRITES(100_000, "puts, deletes and messages of one update"),
     WRITE_HEAP_PERCENT(5, "the share of the heap that one update may write, if that is more than two values"),

@@ -1,5 +1,6 @@
 package dev.stillframe.core.base.cluster;
 
+import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.base.wire.HeapBytes;
 import java.util.stream.Stream;
 
@@ -52,6 +53,7 @@ public final class Memory {
         BACKUP
     }
 
+    private final Owner owner = Owner.current();
     private final long besideStateBytes;
     private final long mostHttpBytes;
     private final long[] held = new long[Holder.values().length];
@@ -84,6 +86,7 @@ public final class Memory {
     }
 
     public void stateTakes(long bytes) {
+        owner.check();
         roomBytes = besideStateBytes - bytes;
     }
 
@@ -94,6 +97,7 @@ public final class Memory {
 
     /** Records all that a holder has now. */
     public void holds(Holder holder, long bytes) {
+        owner.check();
         heldBytes += bytes - held[holder.ordinal()];
         held[holder.ordinal()] = bytes;
     }
@@ -103,6 +107,7 @@ public final class Memory {
     }
 
     public boolean hasRoom(long moreBytes) {
+        owner.check();
         return heldBytes + moreBytes <= largeBytes();
     }
 
@@ -121,6 +126,7 @@ public final class Memory {
     }
 
     public long roomForSmall() {
+        owner.check();
         return largeBytes() + smallBytes() - (heldBytes - pinnedBytes());
     }
 

@@ -25,7 +25,7 @@ public final class NextEpoch {
 
     public static Topology addGroups(Topology now, int count) {
         var next = new NextEpoch(now);
-        for (int group = now.groups(); group < now.groups() + count; group++) {
+        for (int group = now.groupBound(); group < now.groupBound() + count; group++) {
             next.fill(group);
         }
         return next.build();

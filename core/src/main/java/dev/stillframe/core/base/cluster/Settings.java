@@ -1,6 +1,6 @@
 package dev.stillframe.core.base.cluster;
 
-/** What one node is told at its start. Only its topology changes later. Any thread may read it. */
+/** What one node is told at its start. Only its topology and secrets change later. Any thread may read it. */
 public final class Settings {
     /** What a log keeps behind a checkpoint, and what it may hold uncommitted, in {@link #logUnitBytes}. */
     public static final int LOG_TAIL_UNITS = 8;
@@ -18,13 +18,13 @@ public final class Settings {
 
     private final int self;
     private final Limits limits;
-    private final byte[] tokenSecret;
     private final byte[] signingKey;
     private final long heapBytes;
     private final long storeBytes;
     private final int groupRoom;
     private final int nodeRoom;
     private volatile Topology topology;
+    private volatile Secrets secrets;
 
     /** With a store of a quarter of the heap's size. */
     public Settings(Topology topology, int self, Limits limits, byte[] tokenSecret, byte[] signingKey, long heapBytes) {
@@ -42,11 +42,11 @@ public final class Settings {
         this.topology = topology;
         this.self = self;
         this.limits = limits;
-        this.tokenSecret = tokenSecret;
+        this.secrets = Secrets.of(tokenSecret);
         this.signingKey = signingKey;
         this.heapBytes = heapBytes;
         this.storeBytes = storeBytes;
-        this.groupRoom = Math.max(LEAST_GROUP_ROOM, 2 * topology.groups());
+        this.groupRoom = Math.max(LEAST_GROUP_ROOM, 2 * topology.groupBound());
         this.nodeRoom = Math.max(LEAST_NODE_ROOM, 2 * topology.nodes());
     }
 
@@ -57,7 +57,7 @@ public final class Settings {
 
     /** Whether its arrays have room for that topology. If not, it must start again to take it. */
     public boolean hasRoomFor(Topology later) {
-        return later.groups() <= groupRoom && later.nodes() <= nodeRoom;
+        return later.groupBound() <= groupRoom && later.nodes() <= nodeRoom;
     }
 
     /** Only the replica calls this, on its own thread. */
@@ -87,9 +87,18 @@ public final class Settings {
         return limits;
     }
 
-    /** The cluster's secret, which authenticates tokens. */
-    public byte[] tokenSecret() {
-        return tokenSecret;
+    /** The current ones. Ask again for each use. */
+    public Secrets secrets() {
+        return secrets;
+    }
+
+    public void rotate(Secrets later) {
+        secrets = later;
+    }
+
+    /** The secret that the cluster began with. Its hashes name the cluster, whatever has been rotated since. */
+    public byte[] foundingSecret() {
+        return secrets.founding();
     }
 
     /** Its 32-byte Ed25519 private key. */

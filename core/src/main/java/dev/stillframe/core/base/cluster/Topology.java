@@ -46,8 +46,8 @@ public final class Topology {
         this.nodesByGroup = new int[seats.stream().mapToInt(Seat::group).max().orElse(-1) + 1][replicas];
         Arrays.stream(nodesByGroup).forEach(group -> Arrays.fill(group, NO_NODE));
         nodeNumbers.stream().filter(this::isVoter).forEach(this::place);
-        this.groupNumbers =
-                numbers(groups(), group -> Arrays.stream(nodesByGroup[group]).anyMatch(this::hasNode));
+        this.groupNumbers = numbers(
+                groupBound(), group -> Arrays.stream(nodesByGroup[group]).anyMatch(this::hasNode));
         for (int group : groupNumbers) {
             require(Arrays.stream(nodesByGroup[group]).allMatch(this::hasNode), groupName(group) + " lacks a replica");
         }
@@ -101,8 +101,16 @@ public final class Topology {
         return foundingGroups;
     }
 
-    /** One more than the highest number that a group has ever had. To visit the groups, use {@link #groupNumbers}. */
-    public int groups() {
+    /** How many groups there are. Their numbers may have gaps, so to visit them, use {@link #groupNumbers}. */
+    public int groupCount() {
+        return groupNumbers.size();
+    }
+
+    /**
+     * One more than the highest number that a group has ever had: the size of an array by group, and the next number to
+     * give out. It counts removed groups too. Outside the core, LayeringTest lists who may ask.
+     */
+    public int groupBound() {
         return nodesByGroup.length;
     }
 
@@ -111,7 +119,7 @@ public final class Topology {
     }
 
     public boolean hasGroup(int group) {
-        return group >= 0 && group < groups() && nodesByGroup[group][0] != NO_NODE;
+        return group >= 0 && group < groupBound() && nodesByGroup[group][0] != NO_NODE;
     }
 
     /** The nodes in each group. */
@@ -151,6 +159,14 @@ public final class Topology {
      */
     public boolean admits(int node, long itsEpoch) {
         return node >= 0 && (node < nodes() || itsEpoch > epoch + 1);
+    }
+
+    /**
+     * Whether a replica's disk, last used while groups had this many replicas, must be set aside under this topology. A sole
+     * replica takes part in every step of its group's growth. So a disk that missed them is an old copy, and may have led alone.
+     */
+    public boolean hasOutgrown(int replicasThen) {
+        return replicasThen == 1 && voting > 1;
     }
 
     /** Whether the node is a replica of a group. */

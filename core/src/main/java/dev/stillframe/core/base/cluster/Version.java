@@ -9,10 +9,13 @@ public final class Version {
     /** The first that a cluster records. Release 0.1.0 recorded none, and its data opens under this one. */
     public static final int FIRST = 2;
 
+    /** The formats and rules that came after release 0.2.0. */
+    public static final int THIRD = 3;
+
     private Version() {}
 
     public static String release() {
-        return "0.2.0";
+        return "0.3.0";
     }
 
     public static int oldest() {
@@ -20,7 +23,7 @@ public final class Version {
     }
 
     public static int newest() {
-        return 2;
+        return 3;
     }
 
     public static boolean runsUnder(int clusterVersion) {

@@ -76,6 +76,24 @@ public final class Encoder {
         return this;
     }
 
+    /** Eight bytes from an offset, of which those beyond {@link #size} mean nothing. */
+    public long wordAt(int offset) {
+        reserve(Long.BYTES);
+        return (long) LONG.get(buffer, offset);
+    }
+
+    /** Writes a text up to its first character that is below {@code least} or not ASCII, and returns how many that was. */
+    public int asciiStart(String text, int least) {
+        reserve(text.length());
+        int count = 0;
+        while (count < text.length() && text.charAt(count) >= least && text.charAt(count) < 0x80) {
+            buffer[size + count] = (byte) text.charAt(count);
+            count++;
+        }
+        size += count;
+        return count;
+    }
+
     /** The length, then the bytes. */
     public Encoder bytes(byte[] bytes) {
         return varint(bytes.length).raw(bytes);

@@ -1,7 +1,7 @@
 package dev.stillframe.core.base.wire;
 
 /** Bytes that are not what their format says. Every parser throws this, and nothing else, for bad input. */
-public final class MalformedException extends RuntimeException {
+public class MalformedException extends RuntimeException {
     public MalformedException(String message) {
         super(message);
     }

@@ -16,10 +16,16 @@ public final class Catalog {
 
     private final List<Placement> placements;
     private final Homes homes;
+    private final boolean unconfirmed;
     private final Map<String, Shard> shards = new LinkedHashMap<>();
     private final Map<String, List<Shard>> services = new HashMap<>();
 
     public Catalog(List<Placement> releases, Homes homes) {
+        this(releases, homes, false);
+    }
+
+    Catalog(List<Placement> releases, Homes homes, boolean unconfirmed) {
+        this.unconfirmed = unconfirmed;
         this.placements = releases.stream().map(release -> release.with(homes)).toList();
         this.homes = homes;
         for (Placement placement : placements) {
@@ -45,12 +51,12 @@ public final class Catalog {
     }
 
     /**
-     * Whether this may be the catalog of a group that was added during the first deployment, and has yet to be given it.
+     * Whether this may be the catalog of a group that was added during a deployment, and has yet to be given it.
      * Its word that a service does not exist is then no ground for a lasting refusal.
      */
     public boolean mayAwaitEquipment(Topology topology, int group) {
         boolean founded = group != Topology.NO_GROUP && group < topology.foundingGroups();
-        return placements().isEmpty() && !founded && topology.groups() > topology.foundingGroups();
+        return unconfirmed || (placements().isEmpty() && !founded && topology.groupBound() > topology.foundingGroups());
     }
 
     public Shard shard(String name) throws Refusal {

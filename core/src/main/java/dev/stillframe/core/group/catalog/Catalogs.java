@@ -2,6 +2,8 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.base.thread.Owner;
+import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.group.catalog.LoadedReleases.Loaded;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
@@ -26,6 +28,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Catalogs {
     private static final Logger LOG = LoggerFactory.getLogger(Catalogs.class);
+    /** Part of each of the {@link #problems}. */
+    public static final String UNLOADABLE = " cannot be loaded, so deploy one that can: ";
+
     private static final int SPARE_HEAP_PERCENT = 5;
     private static final int MOST_CATALOGS = 64;
     /** Equals no deployment's row. */
@@ -37,8 +42,10 @@ public final class Catalogs {
         byte @Nullable [] get(byte[] key);
     }
 
+    private final Owner owner = Owner.current();
     private final Node node;
     private final NewestRows newest;
+    private final boolean asVersion1;
     private final byte[] deploymentKey = Deployment.key();
     private final LoadedReleases loaded;
     private final Map<ByteBuffer, Catalog> catalogs = new ConcurrentHashMap<>();
@@ -46,6 +53,9 @@ public final class Catalogs {
     private final ArrayDeque<ByteBuffer> madeFor = new ArrayDeque<>();
 
     private final Set<Release> loading = new HashSet<>();
+    /** The releases of the last row that was not yet loaded. Two spare ones must not keep displacing each other. */
+    private List<Release> awaited = List.of();
+
     private byte @Nullable [] lastRow;
     private volatile Catalog lastCatalog = Catalog.EMPTY;
 
@@ -54,6 +64,11 @@ public final class Catalogs {
     }
 
     public Catalogs(Node node, NewestRows newest) {
+        this(node, newest, false);
+    }
+
+    Catalogs(Node node, NewestRows newest, boolean asVersion1) {
+        this.asVersion1 = asVersion1;
         this.node = node;
         this.newest = newest;
         this.loaded = new LoadedReleases(node.settings().heapBytes() / 100 * SPARE_HEAP_PERCENT);
@@ -71,24 +86,27 @@ public final class Catalogs {
 
     /** The code that a state runs, or null until it is loaded. */
     public @Nullable Catalog of(Rows state) {
+        owner.check();
         return of(state.get(deploymentKey));
     }
 
     /** The code that a {@link Deployment}'s row names, or null until it is loaded. */
     public @Nullable Catalog of(byte @Nullable [] row) {
+        owner.check();
         if (Arrays.equals(row, lastRow)) {
             return lastCatalog;
         }
         Catalog catalog = ifLoaded(row);
         if (catalog == null) {
             Deployment deployment = Deployment.of(row);
-            List<Placement> placements = deployment.releases().stream()
-                    .flatMap(release -> Stream.ofNullable(placement(release)))
-                    .toList();
+            // A lone release displaces nothing that it needs, and to hold it would keep it after its last use.
+            awaited = deployment.releases().size() > 1 ? deployment.releases() : List.of();
+            List<Placement> placements = loadedOf(deployment);
             if (placements.size() < deployment.releases().size()) {
                 return null;
             }
-            catalog = new Catalog(placements, deployment.homes());
+            awaited = List.of();
+            catalog = new Catalog(placements, deployment.homes(), deployment.unconfirmed());
             catalogs.put(ByteBuffer.wrap(row), catalog);
             madeFor.remove(ByteBuffer.wrap(row));
             madeFor.add(ByteBuffer.wrap(row));
@@ -99,6 +117,20 @@ public final class Catalogs {
         lastRow = row;
         lastCatalog = catalog;
         return catalog;
+    }
+
+    /** What can be loaded of a state's code, which is enough to judge a deployment. Null until all has been tried. */
+    public @Nullable Catalog withoutUnloadable(Rows state) {
+        Deployment deployment = Deployment.of(state.get(deploymentKey));
+        return deployment.releases().stream().allMatch(loaded::has)
+                ? new Catalog(loadedOf(deployment), deployment.homes())
+                : null;
+    }
+
+    /** The {@link Program#outline} of a release that could not be loaded, or nothing if not even that could be read. */
+    public List<String> servicesOfUnloadable(Release release) {
+        Loaded done = loaded.use(release);
+        return done == null ? List.of() : done.outline();
     }
 
     /** The code of the newest state, or null until it is loaded. */
@@ -113,6 +145,7 @@ public final class Catalogs {
 
     /** A release whose jar is installed in this group, or null until it is loaded. */
     public @Nullable Placement placement(Release release) {
+        owner.check();
         Loaded done = loaded.use(release);
         if (done != null) {
             return done.placement();
@@ -153,28 +186,54 @@ public final class Catalogs {
         return loaded.all().mapToLong(Loaded::bytes).sum();
     }
 
-    /** Why releases could not be loaded. */
+    /** Why releases that the newest state runs could not be loaded. */
     public Stream<String> problems() {
-        return loaded.all().filter(done -> done.placement() == null).map(Loaded::problem);
+        return problemsOf(running());
+    }
+
+    public Stream<String> problemsOf(List<Release> releases) {
+        return loaded.among(releases).filter(done -> done.placement() == null).map(Loaded::problem);
+    }
+
+    private List<Placement> loadedOf(Deployment deployment) {
+        return deployment.releases().stream()
+                .flatMap(release -> Stream.ofNullable(placement(release)))
+                .toList();
+    }
+
+    /** A jar that has been accepted is not held to the budget for new ones. */
+    private Program loadAccepted(byte[] jar, int spread) throws InvalidApplication {
+        if (asVersion1) {
+            return Version1.load(() -> Program.loadAccepted(jar, spread));
+        }
+        try {
+            return node.host().load(jar, spread);
+        } catch (InvalidApplication e) {
+            if (e.isOverBudget()) {
+                return Program.loadAccepted(jar, spread);
+            }
+            throw e;
+        }
     }
 
     private Loaded load(Release release, byte[] jar) {
         try {
-            Program program = node.host().load(jar, release.spread());
-            return new Loaded(new Placement(release, program, node.topology().foundingGroups()), "");
+            Program program = loadAccepted(jar, release.spread());
+            return new Loaded(new Placement(release, program, node.topology().foundingGroups()), "", program.outline());
         } catch (InvalidApplication e) {
-            String problem = "application " + release.application() + " cannot be loaded: " + e.getMessage();
+            String problem = "application " + release.application() + UNLOADABLE + e.getMessage();
             LOG.error("{}", problem);
-            return new Loaded(null, problem);
+            return new Loaded(null, problem, e.outline());
         }
     }
 
     private List<Release> running() {
+        owner.check();
         return Deployment.of(newest.get(deploymentKey)).releases();
     }
 
     private void unloadSpare(int fewest) {
-        loaded.trim(running(), fewest);
+        loaded.trim(Stream.concat(running().stream(), awaited.stream()).toList(), fewest);
         catalogs.values()
                 .removeIf(catalog ->
                         !catalog.placements().stream().map(Placement::release).allMatch(loaded::has));

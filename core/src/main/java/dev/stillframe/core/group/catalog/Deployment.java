@@ -14,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The releases that a group runs, and where their shards lie. It is one row of the group's state, so a frame fixes both.
  * Until a shard moves, the row holds only the releases, which is format 1.
+ *
+ * @param unconfirmed whether the group is new, and may have missed a deployment since its first state was copied
  */
-public record Deployment(List<Release> releases, Homes homes) {
+public record Deployment(List<Release> releases, Homes homes, boolean unconfirmed) {
     private static final int FORMAT = 2;
+    private static final int UNCONFIRMED_FORMAT = 3;
 
     public static byte[] key() {
         return StateKeys.Space.DEPLOYMENT.key().toBytes();
@@ -34,24 +37,35 @@ public record Deployment(List<Release> releases, Homes homes) {
 
     public static Deployment of(byte @Nullable [] row) {
         if (row == null) {
-            return new Deployment(List.of(), Homes.NONE);
+            return new Deployment(List.of(), Homes.NONE, false);
         }
         Decoder in = new Decoder(row);
         List<Release> releases = in.list(Release::read);
         if (in.remaining() == 0) {
-            return new Deployment(releases, Homes.NONE);
+            return new Deployment(releases, Homes.NONE, false);
         }
         int format = in.u8();
-        if (format != FORMAT) {
+        if (format != FORMAT && format != UNCONFIRMED_FORMAT) {
             throw new MalformedException(
-                    "a deployment has format " + format + ", and this release reads 1 and " + FORMAT);
+                    "a deployment has format " + format + ", and this release reads 1 to " + UNCONFIRMED_FORMAT);
         }
-        return new Deployment(releases, Homes.read(in));
+        return new Deployment(releases, Homes.read(in), format == UNCONFIRMED_FORMAT);
     }
 
     public byte[] toBytes() {
         Encoder out = new Encoder().list(releases, Release::write);
+        if (unconfirmed) {
+            return homes.write(out.u8(UNCONFIRMED_FORMAT)).toBytes();
+        }
         return (homes.equals(Homes.NONE) ? out : homes.write(out.u8(FORMAT))).toBytes();
+    }
+
+    public Deployment unconfirmed(boolean changed) {
+        return new Deployment(releases, homes, changed);
+    }
+
+    public Deployment with(Homes changed) {
+        return new Deployment(releases, changed, unconfirmed);
     }
 
     /** This deployment, with a release in the place of its application's present one. */
@@ -62,6 +76,7 @@ public record Deployment(List<Release> releases, Homes homes) {
                 Stream.concat(others, Stream.of(release))
                         .sorted(Comparator.comparing(Release::application))
                         .toList(),
-                homes);
+                homes,
+                unconfirmed);
     }
 }

@@ -3,6 +3,8 @@ package dev.stillframe.core.group.catalog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,7 @@ final class LoadedReleases {
     static final int MOST_SPARE = 4;
 
     /** A load that has ended, one way or the other. */
-    record Loaded(@Nullable Placement placement, String problem) {
+    record Loaded(@Nullable Placement placement, String problem, List<String> outline) {
         long bytes() {
             return placement == null ? 0 : placement.program().bytes();
         }
@@ -50,6 +52,12 @@ final class LoadedReleases {
             bytes -= oldest.getValue().bytes();
             byLastUse.remove(oldest.getKey());
         }
+    }
+
+    Stream<Loaded> among(Collection<Release> releases) {
+        return byLastUse.entrySet().stream()
+                .filter(entry -> releases.contains(entry.getKey()))
+                .map(Map.Entry::getValue);
     }
 
     Stream<Loaded> all() {

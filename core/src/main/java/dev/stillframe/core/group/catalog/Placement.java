@@ -3,7 +3,7 @@ package dev.stillframe.core.group.catalog;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.sandbox.ThreadCount;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,7 @@ public final class Placement {
     private final Map<String, ThreadCount> calls;
 
     /** By {@link ServiceType#firstSlot}, since every call looks here. */
-    private final List<List<Shard>> shards = new ArrayList<>();
+    private final Shard[][] shards;
 
     public Placement(Release release, Program program, int groups) {
         this(release, program, groups, Homes.NONE, new ConcurrentHashMap<>());
@@ -34,11 +34,13 @@ public final class Placement {
         this.groups = groups;
         this.homes = homes;
         this.calls = calls;
+        this.shards = new Shard
+                [program.services().stream().mapToInt(ServiceType::shards).sum()][];
         for (ServiceType service : program.services()) {
-            shards.addAll(Collections.nCopies(service.firstSlot() - shards.size(), List.of()));
-            shards.add(IntStream.range(0, homes.countOf(service).shards())
+            shards[service.firstSlot()] = IntStream.range(
+                            0, homes.countOf(service).shards())
                     .mapToObj(index -> new Shard(this, service, index, groups, homes))
-                    .toList());
+                    .toArray(Shard[]::new);
         }
     }
 
@@ -51,12 +53,24 @@ public final class Placement {
         return release;
     }
 
+    public Homes homes() {
+        return homes;
+    }
+
     public Program program() {
         return program;
     }
 
     public List<Shard> shardsOf(ServiceType service) {
-        return shards.get(service.firstSlot());
+        return Collections.unmodifiableList(Arrays.asList(shards[service.firstSlot()]));
+    }
+
+    public int countOf(ServiceType service) {
+        return shards[service.firstSlot()].length;
+    }
+
+    public Shard shard(ServiceType service, int index) {
+        return shards[service.firstSlot()][index];
     }
 
     public Stream<Shard> shards() {

@@ -29,14 +29,16 @@ public final class Certifier {
         this.agreed = new long[reports.length];
     }
 
-    public void receive(int replica, Report report) {
+    /** Returns whether the report calls for a turn, unless a commit awaits its certificate, when any does. */
+    public boolean receive(int replica, Report report) {
         if (report.term() != term) {
-            return;
+            return false;
         }
 
         reports[replica] = report;
-        pulses.receive(replica, report);
+        boolean news = pulses.receive(replica, report);
         compare(replica, report.tip());
+        return news || !differing.isEmpty();
     }
 
     /** The followers that others read from, a bit for each. */

@@ -6,8 +6,6 @@ import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.runtime.frame.Horizon;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +38,13 @@ final class Pulses {
 
         boolean isEager() {
             return report != null && report.eager();
+        }
+
+        boolean echoesBefore(Follower other, long certifiedHeight) {
+            if ((height() < certifiedHeight) != (other.height() < certifiedHeight)) {
+                return height() >= certifiedHeight;
+            }
+            return isEager() != other.isEager() ? isEager() : reachedAt < other.reachedAt;
         }
 
         long height() {
@@ -77,14 +82,16 @@ final class Pulses {
         return eager;
     }
 
-    void receive(int replica, Report report) {
+    /** Returns whether the report completes a majority's echo, or its sender has begun to want certificates. */
+    boolean receive(int replica, Report report) {
         Follower follower = followers[replica];
+        boolean newlyEager = report.eager() && !follower.isEager();
         if (follower.report != null && follower.report.start() != report.start()) {
             follower.pendingAt = LONG_AGO;
             follower.confirmedAt = LONG_AGO;
         }
         follower.reachedAt = report.tip().height() > follower.height() ? node.now() : follower.reachedAt;
-        follower.toldAt = report.eager() && !follower.isEager() ? 0 : follower.toldAt;
+        follower.toldAt = newlyEager ? 0 : follower.toldAt;
         follower.report = report;
         follower.reportedAt = node.now();
         follower.echo = report.echo() > 0 ? Math.max(follower.echo, report.echo()) : follower.echo;
@@ -97,6 +104,7 @@ final class Pulses {
             follower.pendingAt = report.askedAt();
             follower.pendingSince = horizon.pulseAt();
         }
+        return followedAt > before || newlyEager;
     }
 
     /** A leader that is not {@code established} knows neither what was committed before it nor the time. */
@@ -131,11 +139,15 @@ final class Pulses {
     }
 
     private void countEchoes() {
-        long[] echoes = new long[node.topology().voting()];
-        Arrays.setAll(
-                echoes, replica -> replica == node.settings().replica() ? horizon.pulseAt() : followers[replica].echo);
-        Arrays.sort(echoes);
-        followedAt = Math.max(followedAt, echoes[echoes.length - node.topology().majority()]);
+        int voting = node.topology().voting();
+        for (int replica = 0; replica < voting; replica++) {
+            long echo = echoOf(replica);
+            int reached = 0;
+            for (int other = 0; echo > followedAt && other < voting; other++) {
+                reached += echoOf(other) >= echo ? 1 : 0;
+            }
+            followedAt = reached >= node.topology().majority() ? echo : followedAt;
+        }
         horizon.followed(followedAt);
         for (int replica = 0; replica < node.topology().replicas(); replica++) {
             Follower follower = followers[replica];
@@ -144,6 +156,10 @@ final class Pulses {
                 follower.pendingAt = LONG_AGO;
             }
         }
+    }
+
+    private long echoOf(int replica) {
+        return replica == node.settings().replica() ? horizon.pulseAt() : followers[replica].echo;
     }
 
     /** Asks just enough followers: those that are up to date, and of them first the ones that get a pulse anyway. */
@@ -158,14 +174,20 @@ final class Pulses {
         askedRoundAt = horizon.echoRoundAt();
         askAllAt = all ? Long.MAX_VALUE : Math.min(askAllAt, node.now() + ECHO_MICROS);
         node.timers().wakeAt(askAllAt);
-        Stream.of(followers)
-                .limit(node.topology().voting())
-                .filter(follower -> follower != followers[node.settings().replica()])
-                .sorted(Comparator.<Follower, Boolean>comparing(follower -> follower.height() < certifiedHeight)
-                        .thenComparing(follower -> !follower.isEager())
-                        .thenComparingLong(follower -> follower.reachedAt))
-                .limit(all ? Topology.MOST_REPLICAS : node.topology().majority() - 1)
-                .forEach(follower -> follower.asked = true);
+        for (int left = (all ? node.topology().voting() : node.topology().majority()) - 1; left > 0; left--) {
+            Follower best = null;
+            for (int replica = 0; replica < node.topology().voting(); replica++) {
+                Follower follower = followers[replica];
+                if (replica != node.settings().replica()
+                        && !follower.asked
+                        && (best == null || follower.echoesBefore(best, certifiedHeight))) {
+                    best = follower;
+                }
+            }
+            if (best != null) {
+                best.asked = true;
+            }
+        }
     }
 
     private Pulse pulseFor(Follower follower, AppliedBlock certified, boolean established) {

@@ -14,6 +14,8 @@ public final class RoundTrips {
 
     private static final long UNKNOWN = Long.MAX_VALUE / 4;
     private static final long SURVEY_MICROS = 150_000;
+    /** A first survey only has the followers measure their reach, so the one that asks for it need not wait long. */
+    private static final long SECOND_SURVEY_MICROS = 25_000;
     /** One pause of a collector moves no leader. */
     private static final int SURVEYS_TO_LOSE = 3;
     /** A group whose replicas are simply far apart is surveyed in bursts of this many, with a rest between. */
@@ -52,12 +54,14 @@ public final class RoundTrips {
         if (!slow) {
             lost = 0;
         } else if (node.timers().isDue(surveyAt)) {
-            if (node.now() - surveyAt > SURVEY_MICROS) {
+            boolean first = node.now() - surveyAt > SURVEY_MICROS;
+            if (first) {
                 forget();
             }
             long best = Arrays.stream(reaches).min().orElseThrow();
             lost = best != UNKNOWN && reachMicros() > 3 * best + SLOW_MICROS ? lost + 1 : 0;
-            surveyAt = node.now() + (++surveys % SURVEYS_IN_A_BURST == 0 && lost == 0 ? REST_MICROS : SURVEY_MICROS);
+            long gapMicros = first ? SECOND_SURVEY_MICROS : SURVEY_MICROS;
+            surveyAt = node.now() + (++surveys % SURVEYS_IN_A_BURST == 0 && lost == 0 ? REST_MICROS : gapMicros);
             pingSiblings(Ping.Kind.SURVEY);
         }
     }

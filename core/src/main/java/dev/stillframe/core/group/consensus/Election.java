@@ -15,6 +15,10 @@ final class Election {
     private final RaftMember member;
     private final Waiver waiver;
     private Role role;
+
+    /** Until a running peer answers, or the first role ends. */
+    private boolean listening;
+
     private long announcedTerm;
 
     /** Campaigns that this replica has run or voted in since it last knew a leader. */
@@ -35,8 +39,22 @@ final class Election {
         this.member = member;
         this.waiver = new Waiver(member);
         this.announcedTerm = member.term();
-        this.role = new Following(
-                member, RaftMember.NOBODY, member.self == member.preferred() ? 0 : Timing.ELECTION_MICROS);
+        this.listening = member.replicas() == 1 && member.entries.lastIndex() > 0;
+        this.role = new Following(member, RaftMember.NOBODY, firstWaitMicros());
+    }
+
+    /** A disk from when its group had one replica names no peer to ask. If there are any by now, they are calling it. */
+    private long firstWaitMicros() {
+        if (listening) {
+            return Timing.ALONE_MICROS;
+        }
+        return member.self == member.preferred() ? 0 : Timing.ELECTION_MICROS;
+    }
+
+    void stopListening() {
+        if (listening) {
+            become(new Following(member, RaftMember.NOBODY, 0));
+        }
     }
 
     Role role() {
@@ -154,7 +172,7 @@ final class Election {
         if (granted && !madeWay && !waiver.isActive()) {
             if (role instanceof Following) {
                 madeWay = true;
-                postponeCampaign(Timing.CAMPAIGN_MICROS);
+                postponeCampaign(Timing.MAKE_WAY_MICROS);
             } else if (comparison > 0 || member.rank(candidate) < member.rank(member.self)) {
                 madeWay = true;
                 standBy();
@@ -202,6 +220,7 @@ final class Election {
     private void become(Role next) {
         boolean changed = next.leader() != role.leader() || member.term() != announcedTerm;
         role = next;
+        listening = false;
         announcedTerm = member.term();
         madeWay &= !changed;
         if (next.leader() != RaftMember.NOBODY) {

@@ -83,6 +83,11 @@ final class Leadership implements Role {
                 || (member.nowMicros() - electedMicros >= Timing.QUORUM_MICROS && !suffices(alive));
     }
 
+    /** Whether a turn now would do nothing for a follower that has just acknowledged, which a later one would not. */
+    boolean owesNothingTo(int replica) {
+        return !handover.isUnderWay() && follower(replica).isContent(thrift.isPrompt(replica));
+    }
+
     void insistOn(int named) {
         thrift.insistOn(named);
     }

@@ -148,6 +148,13 @@ final class Progress {
         return hasEntriesToSend() ? now : heartbeatMicros();
     }
 
+    /** Whether it has joined, and has been sent all that it should have by now. Only a turn notices that the log has left it behind. */
+    boolean isContent(boolean prompt) {
+        return standing == Standing.JOINED
+                && sentIndex >= entries.startIndex()
+                && (!hasEntriesToSend() || (!prompt && mayGather()));
+    }
+
     private boolean mayGather() {
         return standing == Standing.JOINED
                 && hasEntriesToSend()

@@ -1,6 +1,7 @@
 package dev.stillframe.core.group.consensus;
 
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
@@ -33,6 +34,7 @@ public final class Raft {
 
     public static final int EVERY_FOLLOWER = -1;
 
+    private final Owner owner = Owner.current();
     private final RaftMember member;
     private final Entries entries;
     private final Election election;
@@ -61,13 +63,20 @@ public final class Raft {
         return new Raft(member);
     }
 
-    /** Takes exactly one message from {@code message}. */
-    public void receive(int replica, Decoder message) {
+    /** Takes exactly one message from {@code message}. Returns false if it calls for no turn, as most acknowledgements do. */
+    public boolean receive(int replica, Decoder message) {
+        owner.check();
         if (replica == member.self || replica < 0 || replica >= member.replicas()) {
             throw new MalformedException("a consensus message from " + replica + ", which is no peer");
         }
         member.readClock();
-        election.receive(replica, Message.read(message));
+        Message taken = Message.read(message);
+        long committed = member.commitIndex;
+        election.receive(replica, taken);
+        return !(taken instanceof Message.Ack
+                && member.commitIndex == committed
+                && election.role() instanceof Leadership leadership
+                && leadership.owesNothingTo(replica));
     }
 
     /** A hint that a peer may have died, which spares the wait for a dead leader's silence. */
@@ -84,6 +93,7 @@ public final class Raft {
 
     /** Runs timers, sends what is due and starts a write. Returns the microseconds until it next needs a turn. */
     public long turn() {
+        owner.check();
         member.readClock();
         long nextMicros = election.turn();
         member.flush(written);
@@ -92,6 +102,7 @@ public final class Raft {
 
     /** Appends an entry to the leader's log and returns its index. The payload must never change afterwards. */
     public long propose(byte[] payload) {
+        owner.check();
         if (!isLeader()) {
             throw new IllegalStateException("only the leader proposes");
         }
@@ -192,7 +203,7 @@ public final class Raft {
 
     /** For a while, declines to be handed the lead, unless no other replica can take it. */
     public void decline() {
-        member.becomeReluctant();
+        member.becomeReluctant(isLeader() ? Timing.LEADERS_RELUCTANCE_MICROS : Timing.RELUCTANCE_MICROS);
     }
 
     /** While on, it gives up the lead and does not campaign, but still votes and acknowledges. */
@@ -207,6 +218,11 @@ public final class Raft {
     public void forceElection() {
         member.readClock();
         election.force();
+    }
+
+    /** Hears that a running peer has answered. It sent its epoch first, so a sole replica need listen for no other. */
+    public void confirmEpoch() {
+        election.stopListening();
     }
 
     /** Hears that the settings have a new topology. */

@@ -24,6 +24,7 @@ final class RaftMember {
     private final Settings settings;
     private final Host host;
     private Encoder out = new Encoder();
+    private Succession succession;
 
     long commitIndex;
 
@@ -48,6 +49,7 @@ final class RaftMember {
         this.entries = log.entries();
         this.budget = budget;
         this.events = events;
+        this.succession = new Succession(settings.topology(), settings.group());
         this.nonce = drawNonce();
         this.hostMicros = host.monotonicMicros();
     }
@@ -66,14 +68,24 @@ final class RaftMember {
         return settings.topology().epoch();
     }
 
-    /** The replica that should lead, so that the leaders of a cluster spread over its hosts. */
     int preferred() {
-        return settings.topology().preferredLeader(settings.group());
+        return succession().preferred;
     }
 
-    /** A reader's cores are for reads, and every held reply in the cluster would wait for a leader that is short of them. */
     boolean isReader(int replica) {
-        return settings.topology().isReader(settings.topology().node(settings.group(), replica));
+        return succession().isReader(replica);
+    }
+
+    int rank(int replica) {
+        return succession().rank(replica);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The settings keep one object for each topology.
+    private Succession succession() {
+        if (succession.topology != settings.topology()) {
+            succession = new Succession(settings.topology(), settings.group());
+        }
+        return succession;
     }
 
     void abstain(boolean on) {
@@ -130,21 +142,9 @@ final class RaftMember {
                 : Long.compare(lastIndex, entries.lastIndex());
     }
 
-    /** A replica's place in the line to lead, from zero. Readers come last. */
-    int rank(int replica) {
-        int preferred = preferred();
-        int ahead = 0;
-        for (int other = 0; other < voting(); other++) {
-            boolean sooner =
-                    Math.floorMod(other - preferred, replicas()) < Math.floorMod(replica - preferred, replicas());
-            ahead += (isReader(other) == isReader(replica) ? sooner : isReader(replica)) ? 1 : 0;
-        }
-        return ahead;
-    }
-
     void flush(Runnable written) {
         if (isDiskStalled()) {
-            becomeReluctant();
+            becomeReluctant(Timing.RELUCTANCE_MICROS);
         }
         if (!log.isWriting()) {
             writeStartedMicros = nowMicros;
@@ -156,8 +156,8 @@ final class RaftMember {
         return log.isWriting() && nowMicros - writeStartedMicros > Timing.SLOW_WRITE_MICROS;
     }
 
-    void becomeReluctant() {
-        reluctantUntilMicros = nowMicros + Timing.RELUCTANCE_MICROS;
+    void becomeReluctant(long micros) {
+        reluctantUntilMicros = Math.max(reluctantUntilMicros, nowMicros + micros);
     }
 
     Message.Receipt receipt(long round) {

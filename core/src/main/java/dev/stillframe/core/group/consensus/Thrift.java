@@ -1,7 +1,6 @@
 package dev.stillframe.core.group.consensus;
 
 import dev.stillframe.core.base.cluster.Topology;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -71,22 +70,30 @@ final class Thrift {
 
     /** Those that are insisted on count first, and then the next in line to lead, who must have the longest logs. */
     private int choose() {
-        List<Progress> able = followers.stream()
-                .filter(follower -> follower.readiness() != Readiness.UNAVAILABLE)
-                .sorted(Comparator.<Progress, Boolean>comparing(
-                                follower -> member.nowMicros() < passedOverUntil[follower.replica])
-                        .thenComparing(follower -> !has(insisted, follower.replica))
-                        .thenComparingInt(follower -> member.rank(follower.replica)))
-                .toList();
         // A quorum counts this replica, unless its own disk is behind.
         int needed = member.voting() / 2 + (member.log.durableIndex() < member.commitIndex ? 1 : 0);
-        if (able.size() < needed) {
-            return Raft.EVERY_FOLLOWER;
+        int picked = 0;
+        for (; needed > 0; needed--) {
+            Progress best = null;
+            for (Progress follower : followers) {
+                if (!has(picked, follower.replica)
+                        && follower.readiness() != Readiness.UNAVAILABLE
+                        && (best == null || placeOf(follower) < placeOf(best))) {
+                    best = follower;
+                }
+            }
+            if (best == null) {
+                return Raft.EVERY_FOLLOWER;
+            }
+            picked |= 1 << best.replica;
         }
-        return able.stream()
-                .limit(needed)
-                .mapToInt(follower -> 1 << follower.replica)
-                .sum();
+        return picked;
+    }
+
+    private int placeOf(Progress follower) {
+        int tier = (member.nowMicros() < passedOverUntil[follower.replica] ? 2 : 0)
+                + (has(insisted, follower.replica) ? 0 : 1);
+        return tier * Topology.MOST_REPLICAS + member.rank(follower.replica);
     }
 
     private static boolean has(int set, int replica) {

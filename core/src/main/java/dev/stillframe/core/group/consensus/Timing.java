@@ -1,6 +1,6 @@
 package dev.stillframe.core.group.consensus;
 
-/** Every timeout. Safety depends on none of them. */
+/** Every timeout. Safety depends on none of them, but for {@link #ALONE_MICROS}. */
 final class Timing {
     static final long HEARTBEAT_MICROS = 50_000;
 
@@ -31,6 +31,11 @@ final class Timing {
     /** What a campaign is given before it is tried again. It doubles with each one that yields no leader. */
     static final long CAMPAIGN_MICROS = 100_000;
 
+    /**
+     * How long a follower lets another's pre-vote run before it tries its own. A candidate that needs longer than this to hear
+     * its answers would make a slow leader.
+     */
+    static final long MAKE_WAY_MICROS = 40_000;
     /** Between requests for votes that have not come. */
     static final long ASK_AGAIN_MICROS = 40_000;
 
@@ -48,6 +53,12 @@ final class Timing {
 
     /** How long a replica declines handovers after a slow write or a spell of overload. */
     static final long RELUCTANCE_MICROS = 30_000_000;
+
+    /** The same if it was leading. Keeping up as a follower says little, and each vain return stalls every group's replies. */
+    static final long LEADERS_RELUCTANCE_MICROS = 600_000_000;
+
+    /** How long a replica that knows of no other listens before it leads. A peer's dial and its backoff take 1.5 s at most. */
+    static final long ALONE_MICROS = 2_000_000;
 
     /** How long an operator's override waits for a majority. */
     static final long OVERRIDE_MICROS = 10_000_000;

@@ -113,10 +113,16 @@ public final class AppliedBlock {
     }
 
     public Snapshot state() {
+        checkOwner();
         if (state == null) {
             take(application().run(false));
         }
         return Objects.requireNonNull(state);
+    }
+
+    /** The state for another thread, which was handed this height after {@link #state} had been called. */
+    public Snapshot knownState() {
+        return Objects.requireNonNull(state, "a height was handed on before its state was worked out");
     }
 
     /** Whether {@link #state} costs nothing. */
@@ -161,6 +167,12 @@ public final class AppliedBlock {
         Encoder encoded = new Encoder();
         header.write(encoded);
         return new Checkpoint(height(), encoded.toBytes(), state());
+    }
+
+    private void checkOwner() {
+        if (ledger != null) {
+            ledger.checkOwner();
+        }
     }
 
     long changedBytes() {

@@ -2,9 +2,11 @@ package dev.stillframe.core.group.ledger;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.group.state.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
     private static final int MOST_UNCERTIFIED = 4096;
 
+    private final Owner owner = Owner.current();
     private final long windowMicros;
     private final long windowBytes;
     private final List<AppliedBlock> blocks = new ArrayList<>();
@@ -29,6 +32,7 @@ public final class Ledger {
     private boolean damaged;
     private long retainedBytes;
     private long replacedAt;
+    private LongConsumer onDropping = _ -> {};
 
     public Ledger(Settings settings, AppliedBlock base) {
         this.windowMicros = settings.limits().micros(Limit.SNAPSHOT_WINDOW_MS);
@@ -36,22 +40,27 @@ public final class Ledger {
         this.certified = base;
         this.applied = base;
         blocks.add(base);
+        base.ledger = this;
     }
 
     public AppliedBlock oldest() {
+        owner.check();
         return blocks.getFirst();
     }
 
     public AppliedBlock certified() {
+        owner.check();
         return certified;
     }
 
     public AppliedBlock tip() {
+        owner.check();
         return blocks.getLast();
     }
 
     /** The newest state that costs nothing. It may be a second behind the tip's, but has the same deployment and jars. */
     public Snapshot newestState() {
+        owner.check();
         return applied.state();
     }
 
@@ -74,6 +83,7 @@ public final class Ledger {
     }
 
     public void noteDamage() {
+        owner.check();
         damaged = true;
     }
 
@@ -96,6 +106,7 @@ public final class Ledger {
     }
 
     public boolean hasSealed(long frame) {
+        owner.check();
         return certified.stamp() >= frame;
     }
 
@@ -158,19 +169,28 @@ public final class Ledger {
         findApplied();
     }
 
+    /** Tells its one listener which height is about to become the oldest, while those before it are still there. */
+    public void beforeDropping(LongConsumer listener) {
+        onDropping = listener;
+    }
+
     /** Does nothing for a height that has left the window. A later one will cover it. */
     public void certify(long height) {
+        owner.check();
         if (height > certified.height() && height >= oldest().height()) {
             certified = blocks.get(indexOf(height));
+
             dropOldest(height, certified.stamp() - windowMicros);
         }
     }
 
     /** Starts again from a certified state that came from a peer. */
     public void reset(AppliedBlock base) {
+        owner.check();
         blocks.forEach(block -> block.ledger = null);
         blocks.clear();
         blocks.add(base);
+        base.ledger = this;
         applied = base;
         unappliedBytes = 0;
         damaged = !base.isSound();
@@ -179,9 +199,16 @@ public final class Ledger {
         replacedAt = Math.max(replacedAt, base.stamp());
     }
 
+    void checkOwner() {
+        owner.check();
+    }
+
     /** Hears that the state of a height in the window has been worked out. */
     void applied(AppliedBlock block, long copiedBytes) {
-        retainedBytes += copiedBytes;
+        owner.check();
+        if (block.height() > oldest().height()) {
+            retainedBytes += copiedBytes;
+        }
         damaged |= !block.isSound();
         if (block.height() > applied.height()) {
             findApplied();
@@ -211,7 +238,10 @@ public final class Ledger {
         while (!blocks.get(dropped).hasState()) {
             retainedBytes += blocks.get(dropped--).copiedBytes();
         }
-        blocks.subList(0, dropped).clear();
+        if (dropped > 0) {
+            onDropping.accept(blocks.get(dropped).height());
+            blocks.subList(0, dropped).clear();
+        }
     }
 
     private int indexOf(long height) {

@@ -40,7 +40,10 @@ public final class StateKeys {
         KEYED_BUNDLES,
         ATTEMPT_BUNDLES,
         RETIRED,
-        RESHARDS;
+        RESHARDS,
+        MERGED_QUEUES,
+        SKEW,
+        DEPLOYED_HERE;
 
         /** The start of a key in this space. */
         public Encoder key() {
@@ -60,6 +63,7 @@ public final class StateKeys {
             Space.LEAPS,
             Space.FAILED,
             Space.FAILED_TOTALS,
+            Space.MERGED_QUEUES,
             Space.TIMERS,
             Space.TIMER_IDS);
 

@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.log;
 
+import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.io.IOException;
 public final class Log {
     private static final long MAX_WRITE_BYTES = 8 << 20;
 
+    private final Owner owner = Owner.current();
     private final Disk disk;
     private final Worker worker;
     private final long segmentBytes;
@@ -43,8 +45,8 @@ public final class Log {
         if (disk.list().contains(VoteFile.NAME) || !Segment.list(disk).isEmpty()) {
             throw new IOException("the data folder already holds a log");
         }
-        Segments.rewrite(disk, 0, new Entries().slice(0, 0)).close();
-        VoteFile.write(disk, new Vote(0, Vote.NOBODY, false));
+        Segments.writeFirst(disk);
+        VoteFile.writeFirst(disk);
     }
 
     /**
@@ -83,6 +85,7 @@ public final class Log {
     }
 
     public long append(long term, byte[] payload) {
+        owner.check();
         entries.append(term, payload);
         return entries.lastIndex();
     }
@@ -114,6 +117,7 @@ public final class Log {
 
     /** Starts a write, unless one is under way or nothing has changed. The vote reaches the disk before the entries. */
     public void flush(Runnable done) {
+        owner.check();
         boolean writeVote = !isVoteDurable();
         if (writing || !(writeVote || compacted || durableIndex < entries.lastIndex())) {
             return;

@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 record Recovery(Vote vote, Entries entries, Segments segments) {
     static Recovery run(Disk disk, long baseIndex, long baseTerm, long salt) throws IOException {
         disk.syncFolder();
+        VoteFile.spendFirst(disk);
         Optional<Vote> stored = VoteFile.read(disk);
         List<Contents> found = readSegments(disk);
         List<List<Contents>> runs = unbrokenRuns(found);
@@ -43,10 +44,10 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
             VoteFile.write(disk, vote);
         }
         // With no batch in the last segment, the last write, whose sync may have failed, is in the one before.
-        Segments segments =
-                whole && runs.size() == 1 && !found.getLast().slices().isEmpty()
-                        ? Segments.resume(disk, salt, found)
-                        : Segments.rewrite(disk, salt, entries.slice(entries.startIndex(), entries.lastIndex()));
+        boolean resumes = whole && runs.size() == 1 && !found.getLast().slices().isEmpty();
+        Segments segments = resumes && found.getFirst().number() != Segments.FIRST
+                ? Segments.resume(disk, salt, found)
+                : Segments.rewrite(disk, salt, entries.slice(entries.startIndex(), entries.lastIndex()));
         return new Recovery(vote, entries, segments);
     }
 

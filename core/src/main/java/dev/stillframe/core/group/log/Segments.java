@@ -13,6 +13,9 @@ import java.util.TreeMap;
  * segments from any one onward replay to a suffix of the log. After recovery, only the log's worker touches this.
  */
 final class Segments implements Closeable {
+    /** The number of a new group's empty log. No entry goes there, since a second copy of that folder overwrites it. */
+    static final long FIRST = 1;
+
     private final Disk disk;
     private final long salt;
 
@@ -29,10 +32,16 @@ final class Segments implements Closeable {
         this.newestNumber = newestNumber;
     }
 
+    static void writeFirst(Disk disk) throws IOException {
+        try (var segments = new Segments(disk, 0, Segment.create(disk, FIRST, 0), FIRST)) {
+            segments.append(new Entries().slice(0, 0), Long.MAX_VALUE);
+        }
+    }
+
     /** Writes {@code whole} to a new segment, and only then deletes all the others. */
     static Segments rewrite(Disk disk, long salt, Slice whole) throws IOException {
         List<Long> old = Segment.list(disk);
-        long number = old.isEmpty() ? 1 : old.getLast() + 1;
+        long number = (old.isEmpty() ? FIRST : old.getLast()) + 1;
         Segments segments = new Segments(disk, salt, Segment.create(disk, number, salt), number);
         segments.append(whole, Long.MAX_VALUE);
         for (long each : old) {

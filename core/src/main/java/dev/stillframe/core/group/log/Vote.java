@@ -9,6 +9,9 @@ package dev.stillframe.core.group.log;
 public record Vote(long term, long campaign, boolean blank) {
     public static final long NOBODY = 0;
 
+    /** The file without which a disk that has never been used is blank. No running replica has one. */
+    public static final String FIRST_FILE = "first-vote";
+
     /** This vote, or an unspent one if {@code newTerm} is later. */
     public Vote atLeast(long newTerm) {
         return newTerm > term ? new Vote(newTerm, NOBODY, blank) : this;

@@ -1,23 +1,38 @@
 package dev.stillframe.core.group.run;
 
 import dev.stillframe.core.app.OverBudget;
+import dev.stillframe.core.app.RowList;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.codec.UnknownNameException;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a client's request, or an encoded call, into an {@link Invocation} of one release. */
 public final class Arguments {
+    private static final String ANOTHER_RELEASE = "a value comes from another release: ";
+
     private Arguments() {}
+
+    /** For a value with an enum constant or a subtype that only its sender's release has. */
+    public static Failure ofAnotherRelease(UnknownNameException unknown) {
+        return new Failure(Code.UNAVAILABLE, ANOTHER_RELEASE + unknown.getMessage());
+    }
+
+    public static boolean isOfAnotherRelease(Failure failure) {
+        return failure.code() == Code.UNAVAILABLE && failure.message().startsWith(ANOTHER_RELEASE);
+    }
 
     /**
      * Finds the method that a client named, parses its argument and picks its shard.
@@ -34,6 +49,9 @@ public final class Arguments {
         }
         return convert(named.getFirst(), limits, Code.BAD_REQUEST, () -> {
             Object argument = method.argument().fromJson(request.argument());
+            if (named.size() > 1) {
+                refuseIfBulk(method, argument, named);
+            }
             return new Invocation(
                     pick(
                             named,
@@ -52,6 +70,8 @@ public final class Arguments {
             return shard.program().metered(Budget.of(limits).allowance(), work);
         } catch (OverBudget e) {
             throw new Refusal(Budget.over(Limit.STEPS, limits, "a record of " + shard.name()));
+        } catch (UnknownNameException e) {
+            throw new Refusal(ofAnotherRelease(e));
         } catch (Throwable e) {
             // A constructor can throw an error, or a checked exception that it never declared.
             throw new Refusal(
@@ -77,6 +97,19 @@ public final class Arguments {
             throw new Refusal(Code.UNAUTHORIZED, name + " needs the admin key");
         }
         return method;
+    }
+
+    /** The clients' {@code load} reads the end of this message, so that is part of the HTTP interface. */
+    private static void refuseIfBulk(ServiceMethod method, @Nullable Object argument, List<Shard> shards) {
+        RowList bulk = method.rowList();
+        if (bulk != null && argument instanceof List<?> rows) {
+            throw new IllegalArgumentException(
+                    method.name() + " takes one shard's rows, so use a client's load, or name a shard, such as "
+                            + shards.getFirst().name() + "; the shards of its rows are "
+                            + bulk.shardsOf(rows, shards.size()).stream()
+                                    .map(String::valueOf)
+                                    .collect(Collectors.joining(",", "[", "]")));
+        }
     }
 
     private static Shard pick(List<Shard> named, ServiceMethod method, int keyed, int nearGroup) {

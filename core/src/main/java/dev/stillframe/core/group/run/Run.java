@@ -31,14 +31,22 @@ public abstract class Run {
     /** A callee's failure, and the exception that stands for it. */
     private record Raised(Failure failure, RuntimeException exception) {}
 
-    protected final Shard shard;
-    protected final ServiceMethod method;
+    protected Shard shard;
+    protected ServiceMethod method;
     private @Nullable List<String> logged;
     private @Nullable Raised raised;
 
     protected Run(Shard shard, ServiceMethod method) {
         this.shard = shard;
         this.method = method;
+    }
+
+    /** Forgets the last run, and stands for another. */
+    protected final void reuseFor(Shard nextShard, ServiceMethod nextMethod) {
+        shard = nextShard;
+        method = nextMethod;
+        logged = null;
+        raised = null;
     }
 
     /** Starts a call. */
@@ -62,7 +70,7 @@ public abstract class Run {
     }
 
     public final int shards(Class<?> service) {
-        return shard.placement().shardsOf(serviceOf(service)).size();
+        return shard.placement().countOf(serviceOf(service));
     }
 
     public final int shardOf(Class<?> service, Object key) {
@@ -135,6 +143,10 @@ public abstract class Run {
     protected final <T> T halt() {
         shard.program().halt();
         return null;
+    }
+
+    protected final boolean hasLogged() {
+        return logged != null;
     }
 
     /** Takes what this run logged, which is to be written only if no other run of the same call will follow. */

@@ -41,10 +41,19 @@ public final class Tables {
     public static List<Row<Object, Object>> decode(TableType table, List<Entry> entries) {
         List<Row<Object, Object>> rows = new ArrayList<>(entries.size());
         for (Entry entry : entries) {
-            Object key = table.key().read(new Decoder(entry.key(), Long.BYTES, entry.key().length - Long.BYTES));
-            rows.add(new Row<>(key, Objects.requireNonNull(table.value().fromBytes(entry.value()))));
+            rows.add(decode(table, entry));
         }
         return Collections.unmodifiableList(rows);
+    }
+
+    public static Row<Object, Object> decode(TableType table, Entry row) {
+        return decode(table, new Decoder(row.key()), row.value(), 0, row.value().length);
+    }
+
+    public static Row<Object, Object> decode(TableType table, Decoder key, byte[] value, int offset, int length) {
+        key.skip(Long.BYTES);
+        return new Row<>(
+                table.key().read(key), Objects.requireNonNull(table.value().fromBytes(value, offset, length)));
     }
 
     static Range range(

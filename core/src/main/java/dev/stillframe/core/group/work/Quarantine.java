@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that must not run for now. The replica's thread changes it, and any thread may {@link #check}. */
 public final class Quarantine {
@@ -18,11 +19,14 @@ public final class Quarantine {
     /** Long enough for the block that is made again without the call. */
     private static final long DISPUTED_MICROS = 1_000_000;
 
-    /** A node that has said nothing of its long run for this time is taken to have died of it. */
-    private static final long SILENCE_MICROS = 300_000;
+    /** A node that has said nothing of its long run for this time has died. If it is restarted, it is back by then. */
+    private static final long SILENCE_MICROS = 2_000_000;
 
-    /** {@code reason} follows the call's name. Until {@code waitsUntil} the call is held back, and then refused. */
-    private record Sentence(Code code, String reason, long waitsUntil, long endsAt) {}
+    /**
+     * Until {@code waitsUntil} the call is held back. Then it is refused, or with no code may run again. {@code reason}
+     * follows the call's name.
+     */
+    private record Sentence(@Nullable Code code, String reason, long waitsUntil, long endsAt) {}
 
     private final Node node;
     private volatile SequencedMap<Long, Sentence> sentences = new LinkedHashMap<>();
@@ -44,6 +48,9 @@ public final class Quarantine {
         }
         if (node.host().monotonicMicros() < sentence.waitsUntil()) {
             return false;
+        }
+        if (sentence.code() == null) {
+            return true;
         }
         throw new Refusal(sentence.code(), subject.path() + " " + sentence.reason());
     }
@@ -69,8 +76,8 @@ public final class Quarantine {
             case ENDED -> null;
             case RUNNING ->
                 new Sentence(
-                        Code.OVER_BUDGET,
-                        "had been running for long when its node fell silent, so for a minute it is not run with this argument",
+                        hasOutlivedANode(suspicion.fingerprint()) ? Code.OVER_BUDGET : null,
+                        "had been running for long on two nodes when each fell silent, so for a minute it is not run with this argument",
                         node.now() + SILENCE_MICROS,
                         endsAt);
             case GIVEN_UP ->
@@ -94,6 +101,9 @@ public final class Quarantine {
     }
 
     void announce(long fingerprint, Suspicion.Stage stage) {
+        if (stage == Suspicion.Stage.ENDED) {
+            change(all -> all.remove(fingerprint));
+        }
         if (node.settings().hasGroup()) {
             for (int sibling : node.topology().nodesOf(node.group())) {
                 if (sibling != node.self()) {
@@ -101,6 +111,12 @@ public final class Quarantine {
                 }
             }
         }
+    }
+
+    /** Nodes die for many reasons, so one death says nothing about the call that happened to be running. */
+    private boolean hasOutlivedANode(long fingerprint) {
+        Sentence earlier = sentences.get(fingerprint);
+        return earlier != null && (earlier.code() != null || node.now() >= earlier.waitsUntil());
     }
 
     private void change(Consumer<Map<Long, Sentence>> edit) {

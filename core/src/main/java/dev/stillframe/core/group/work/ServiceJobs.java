@@ -1,6 +1,7 @@
 package dev.stillframe.core.group.work;
 
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
@@ -35,6 +36,7 @@ public final class ServiceJobs {
         }
     }
 
+    private final Owner owner = Owner.current();
     private final Node node;
     private final Quarantine quarantine;
 
@@ -57,6 +59,7 @@ public final class ServiceJobs {
     }
 
     public void submit(Job<?> job) {
+        owner.check();
         jobs.add(job);
         if (jobs.size() == 1) {
             start(job);

@@ -1,6 +1,6 @@
 package dev.stillframe.core.reads.chain;
 
 /** One callee, or several, without which a call cannot go on. */
-sealed interface Awaited permits Call, Join {
+interface Awaited {
     boolean isFinished();
 }

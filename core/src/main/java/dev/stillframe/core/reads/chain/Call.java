@@ -1,30 +1,24 @@
 package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.api.Pending;
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.group.catalog.Invocation;
-import dev.stillframe.core.group.run.Arguments;
-import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.reads.prefetch.Lesson;
-import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
-import dev.stillframe.core.runtime.call.Refusal;
 import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One call in a chain's tree: what lasts from one of its {@linkplain ReadRun runs} to the next. */
+/** One call in a chain's tree: what lasts from one run of its method to the next. It is the only object that a call needs. */
 final class Call implements Pending<Object>, Awaited {
-    private enum State {
-        /** It runs in the next pass in which what it awaits has finished. */
-        OPEN,
-        /** A replica of another group runs it. */
-        AWAY,
-        FINISHED,
-        /** It has finished, and so has every call below it. */
-        SETTLED,
-        /** It is no longer part of the chain. */
-        ABANDONED
+    /** The run of a caller, which decides what its code gets of a callee that has no plain result. */
+    interface Asker {
+        Object resultOf(Call callee);
+
+        /** Ends the run, for want of callees that begin in a group, or else of a row there. */
+        @SuppressWarnings("TypeParameterUnusedInFormals")
+        <T> T haltFor(@Nullable Awaited callees, int group);
     }
 
     /** What few calls need. It is apart because a page makes a hundred calls, and their size is much of their cost. */
@@ -41,19 +35,25 @@ final class Call implements Pending<Object>, Awaited {
         Conclusion concluded;
 
         /** Set in a chain that is traced. */
-        Trace.@Nullable Span span;
+        @Nullable
+        Span span;
 
-        /** Set while the {@link Prefetcher} learns from it or from a call above it, and whether it is from this one. */
+        /** Set while a plan is learnt from it or from a call above it, and whether it is from this one. */
         @Nullable
         Lesson lesson;
 
         boolean teaches;
 
+        /** Of a recursive call's encoded argument, once a search for a cycle has needed it. */
+        @Nullable
+        Integer argumentHash;
+
         /** The most memory that any of its halted runs has kept. */
         long runBytes;
 
         /** The callees that halted its last run. Null if a row did, which is always there by the next pass. */
-        private @Nullable Awaited awaited;
+        @Nullable
+        Awaited awaited;
 
         /** How many runs in a row have halted for want of something in one group, and that group. */
         private int waits;
@@ -64,10 +64,13 @@ final class Call implements Pending<Object>, Awaited {
     /** Never written. */
     private static final Notes NO_NOTES = new Notes();
 
-    final Chain chain;
     final @Nullable Call parent;
-    final Invocation invocation;
-    final int depth;
+    final Shard shard;
+    final ServiceMethod method;
+    final @Nullable Object argument;
+
+    /** Has the {@link ServiceMethod#bit} of each method on its path, which spares most calls the search for a cycle. */
+    final int methodsOnPath;
 
     /** Its callees, in the order in which each of its runs asks for them. */
     @Nullable
@@ -76,12 +79,14 @@ final class Call implements Pending<Object>, Awaited {
     @Nullable
     Call nextSibling;
 
-    /** The run that is under way, on whose behalf a callee's result is taken. */
-    @Nullable
-    ReadRun run;
-
-    /** Whether the {@link Prefetcher} has sought its rows already. */
+    /** Whether its rows have been sought ahead. */
     boolean foreseen;
+
+    /** Whether a replica of another group runs it. */
+    boolean away;
+
+    /** Whether it has finished, and so has every call below it. */
+    boolean settled;
 
     @Nullable
     Object value;
@@ -90,15 +95,27 @@ final class Call implements Pending<Object>, Awaited {
     long steps;
     long bytes;
 
-    private State state = State.OPEN;
+    /** Null for the first call, whose result no code asks for. */
+    private final @Nullable Asker asker;
 
+    private boolean finished;
     private @Nullable Notes notes;
 
-    Call(Chain chain, @Nullable Call parent, Invocation invocation) {
-        this.chain = chain;
+    Call(@Nullable Asker asker, @Nullable Call parent, Shard shard, ServiceMethod method, @Nullable Object argument) {
+        this.asker = asker;
         this.parent = parent;
-        this.invocation = invocation;
-        this.depth = 1 + (parent == null ? chain.terms.trail().hops().size() : parent.depth);
+        this.shard = shard;
+        this.method = method;
+        this.argument = argument;
+        this.methodsOnPath = method.bit() | (parent == null ? 0 : parent.methodsOnPath);
+    }
+
+    Invocation invocation() {
+        return new Invocation(shard, method, argument);
+    }
+
+    boolean hasNotes() {
+        return notes != null;
     }
 
     /** For reading only. */
@@ -114,66 +131,20 @@ final class Call implements Pending<Object>, Awaited {
     }
 
     int group() {
-        return invocation.shard().group();
+        return shard.group();
     }
 
     @Override
+    @SuppressWarnings("NullAway") // A service may return null.
     public Object get() {
-        return callersRun().resultOf(this);
-    }
-
-    ReadRun callersRun() {
-        return Objects.requireNonNull(Objects.requireNonNull(parent).run);
+        return finished && notes == null && method.result().isShareable()
+                ? value
+                : Objects.requireNonNull(asker).resultOf(this);
     }
 
     @Override
     public boolean isFinished() {
-        return state == State.FINISHED || state == State.SETTLED;
-    }
-
-    boolean isAway() {
-        return state == State.AWAY;
-    }
-
-    /** Makes its first run, unless it must first pass a gate. */
-    void begin() {
-        invocation.shard().countCall();
-        Extras extras = chain.extras;
-        if (extras.tracing()) {
-            editNotes().span = new Trace.Span(chain.chains.clock.getAsLong());
-        }
-        if (extras.gate() != null && !hasMovedHere()) {
-            chain.await();
-            extras.gate().pass(group(), chain::arrived, chain::abort);
-            return;
-        }
-        // A call that is traced or learnt from has notes, and must be seen to read its rows.
-        Call earlier = notes == null ? chain.repeats.earlier(invocation) : null;
-        if (earlier == null && chain.isRunning()) {
-            new ReadRun(this).run();
-        } else if (earlier != null && chain.charge(this, 0, earlier.steps, earlier.bytes)) {
-            finish(earlier.value, null);
-        }
-    }
-
-    /** Its part of a later pass. Callees go first, so that a caller finds their answers complete. */
-    void resume() {
-        Conclusion concluded = notes().concluded;
-        Awaited awaited = notes().awaited;
-        boolean calleesSettled = true;
-        for (Call callee = firstCallee; callee != null; callee = callee.nextSibling) {
-            if (callee.state != State.SETTLED) {
-                callee.resume();
-                calleesSettled &= callee.state == State.SETTLED;
-            }
-        }
-        if (state == State.FINISHED && calleesSettled) {
-            state = State.SETTLED;
-        } else if (state == State.AWAY && concluded != null && chain.isRunning()) {
-            Moves.adopt(this, concluded);
-        } else if (state == State.OPEN && chain.isRunning() && (awaited == null || awaited.isFinished())) {
-            new ReadRun(this).run();
-        }
+        return finished;
     }
 
     /** Notes why a run has halted, and returns how many in a row have now waited for that group. */
@@ -185,63 +156,10 @@ final class Call implements Pending<Object>, Awaited {
         return own.waits;
     }
 
-    /** Whether it is the first call of a chain that runs here because it waited too often elsewhere. */
-    boolean hasMovedHere() {
-        return parent == null && chain.extras.moved();
-    }
-
-    /** Drops its callees, which the replica that it goes to will call again. */
-    void leave() {
-        abandonCallees();
-        state = State.AWAY;
-    }
-
-    void finish(@Nullable Object result, @Nullable Failure thrown) {
+    void finish(@Nullable Object result) {
         value = result;
-        if (thrown != null) {
-            editNotes().failure = thrown;
-        }
-        state = firstCallee == null ? State.SETTLED : State.FINISHED;
-        if (notes != null && notes.span != null) {
-            notes.span.endedAt = chain.chains.clock.getAsLong();
-        }
-        if (notes != null && notes.teaches && notes.lesson != null && thrown == null) {
-            notes.lesson.end();
-        }
-        chain.finished();
-    }
-
-    /** The result of a finished call, as its caller's release reads it and out of any other run's reach. */
-    @Nullable
-    Object valueForCaller() {
-        Codec codec = invocation.method().result();
-        Codec callersCodec = notes().callersCodec;
-        if (callersCodec != null) {
-            return callersCodec.fromBytes(invocation
-                    .shard()
-                    .program()
-                    .metered(Budget.of(chain.chains.limits).allowance(), () -> codec.toBytes(value)));
-        }
-        return codec.isShareable() ? value : codec.isolate(value);
-    }
-
-    /** Works with the codec of its result, outside any run. */
-    <T extends @Nullable Object> T convertResult(Function<Codec, T> work) throws Refusal {
-        Codec codec = invocation.method().result();
-        return Arguments.convert(invocation.shard(), chain.chains.limits, Code.SERVICE_ERROR, () -> work.apply(codec));
-    }
-
-    /** Takes it and the calls below it out of the chain, as if they had never been made. */
-    void abandon() {
-        abandonCallees();
-        chain.forget(this);
-        state = State.ABANDONED;
-    }
-
-    private void abandonCallees() {
-        for (Call callee = firstCallee; callee != null; callee = callee.nextSibling) {
-            callee.abandon();
-        }
-        firstCallee = null;
+        finished = true;
+        away = false;
+        settled = firstCallee == null;
     }
 }

@@ -8,13 +8,13 @@ import java.util.List;
 
 /** Calls that their caller waits for together, so that it runs again once and not once for each. */
 final class Join implements Pending<List<Object>>, Awaited {
-    private final ReadRun caller;
+    private final Call.Asker caller;
     private final List<Pending<?>> calls;
 
     /** Every call before this one has finished. */
     private int next;
 
-    Join(ReadRun caller, List<Pending<?>> calls) {
+    Join(Call.Asker caller, List<Pending<?>> calls) {
         this.caller = caller;
         this.calls = calls;
     }

@@ -5,14 +5,16 @@ import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.runtime.call.Failure;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One row or range that a chain lacks. It is filled or failed once, on the chain's thread. */
 public final class Lookup {
-    private final Chain chain;
+    private final ChainState chain;
     private final Reading reading;
     private final boolean scans;
     private final long maxBytes;
+    private final Consumer<Reading> forget;
 
     private boolean awaited;
     private long height = -1;
@@ -20,11 +22,12 @@ public final class Lookup {
     private byte @Nullable [] value;
     private List<Entry> entries = List.of();
 
-    Lookup(Chain chain, Reading reading, boolean scans, long maxBytes) {
+    Lookup(ChainState chain, Reading reading, boolean scans, long maxBytes, Consumer<Reading> forget) {
         this.chain = chain;
         this.reading = reading;
         this.scans = scans;
         this.maxBytes = maxBytes;
+        this.forget = forget;
     }
 
     public int group() {
@@ -81,7 +84,7 @@ public final class Lookup {
         if (awaited) {
             chain.abort(failure);
         } else {
-            chain.lookups.forget(reading);
+            forget.accept(reading);
         }
     }
 

@@ -2,14 +2,12 @@ package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.ledger.Range;
-import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.reads.prefetch.Guesser;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.metrics.Counter;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,10 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One chain's way to its rows. Most are at hand in the {@link Source}. The rest it fetches, and keeps until it ends. */
 final class Lookups implements Guesser.Rows {
-    /** What {@link #range} returns if the rows are too many to bring here. */
-    static final List<Entry> TOO_MANY = Collections.unmodifiableList(new ArrayList<>());
+    /** What has come of a scan. */
+    enum Scan {
+        FOUND,
+        /** The rows are there in the next pass. */
+        AWAITED,
+        /** They are too many to bring here. */
+        TOO_MANY
+    }
 
-    private final Chain chain;
+    static final byte[] DEPLOYMENT_KEY = Deployment.key();
+
+    private final ChainHost host;
+    private final ChainState chain;
     private final Source source;
     private final long frame;
 
@@ -33,10 +40,12 @@ final class Lookups implements Guesser.Rows {
     private final @Nullable Set<Reading> readings;
 
     private long rowsRead;
+    private long rowsExpected;
 
-    Lookups(Chain chain) {
+    Lookups(ChainHost host, ChainState chain) {
+        this.host = host;
         this.chain = chain;
-        this.source = chain.chains.source;
+        this.source = host.source;
         this.frame = chain.terms.frame();
         this.readings = chain.extras.proving() ? new LinkedHashSet<>() : null;
     }
@@ -60,9 +69,7 @@ final class Lookups implements Guesser.Rows {
         return value == null ? Source.NO_ROW : new Decoder(value);
     }
 
-    /** As {@link Source#scan}, or {@link #TOO_MANY}. After a null, the rows are there in the next pass. */
-    @Nullable
-    List<Entry> range(Call call, Range range, long maxBytes) {
+    Scan range(Call call, Range range, long maxBytes, ScannedRows into) {
         Reading reading = new Reading(call.group(), range);
         if (readings != null) {
             note(reading);
@@ -71,18 +78,21 @@ final class Lookups implements Guesser.Rows {
         boolean filled = lookup != null && lookup.isFilled();
         if (lookup != null && filled && !(lookup.isCutShort() && lookup.maxBytes() < maxBytes)) {
             noteOrigin(call, lookup);
-            return lookup.entries();
+            into.set(lookup.entries());
+            return Scan.FOUND;
         }
-        List<Entry> rows = range.isEmpty() ? List.of() : source.scan(call.group(), range, frame, maxBytes);
-        if (rows != null || filled) {
-            return rows != null ? rows : TOO_MANY;
+        if (range.isEmpty() || source.scan(call.group(), range, frame, maxBytes, into)) {
+            return Scan.FOUND;
+        }
+        if (filled) {
+            return Scan.TOO_MANY;
         }
         // A call that has moved once has the rows of this node's group brought to it, however many they are.
-        boolean stays = chain.extras.moved() && call.group() == chain.chains.settings.group();
-        boolean canMove = !stays && !call.hasMovedHere();
+        boolean stays = chain.extras.moved() && call.group() == host.settings.group();
+        boolean canMove = !stays && !(call.parent == null && chain.extras.moved());
         lookup(reading, true, canMove ? Math.min(maxBytes, Source.REMOTE_SCAN_BYTES) : maxBytes)
                 .await();
-        return null;
+        return Scan.AWAITED;
     }
 
     /** The lookup of a row that is not at hand, which the next pass will find filled. */
@@ -98,8 +108,13 @@ final class Lookups implements Guesser.Rows {
     }
 
     @Override
-    public void expect(int group, Encoder key) {
-        source.expect(group, key.buffer(), key.size());
+    public void expect(int group, Encoder key, boolean scans) {
+        rowsExpected++;
+        if (scans) {
+            source.expectScan(group, key.buffer(), key.size());
+        } else {
+            source.expect(group, key.buffer(), key.size());
+        }
     }
 
     @Override
@@ -112,22 +127,18 @@ final class Lookups implements Guesser.Rows {
     public void sendFor(int group, Encoder key) {
         Reading row = new Reading(group, Range.of(key.toBytes()));
         if (fetched == null || !fetched.containsKey(row)) {
-            chain.chains.counters.increment(Counter.ROWS_FORESEEN);
+            host.counters.increment(Counter.ROWS_FORESEEN);
             lookup(row, false, 0);
             if (source.stateOf(group, frame) == null) {
-                lookup(new Reading(group, Range.of(TouchedGroups.DEPLOYMENT_KEY)), false, 0);
+                lookup(new Reading(group, Range.of(DEPLOYMENT_KEY)), false, 0);
             }
         }
-    }
-
-    void countPrefetched(int rows) {
-        chain.chains.counters.add(Counter.ROWS_READIED, rows);
     }
 
     /** Counts the rows of a run that has finished. */
     void count(Call call, int rows) {
         rowsRead += rows;
-        Trace.Span span = call.notes().span;
+        Span span = call.notes().span;
         if (span != null) {
             span.rows = rows;
         }
@@ -159,16 +170,18 @@ final class Lookups implements Guesser.Rows {
     }
 
     /** Lets a lookup that nobody awaited, and that has failed, be asked for again. */
-    void forget(Reading reading) {
+    private void forget(Reading reading) {
         if (fetched != null) {
             fetched.remove(reading);
         }
     }
 
     void clear() {
-        chain.chains.counters.add(Counter.ROWS_READ, rowsRead);
-        chain.chains.counters.add(Counter.ROWS_REUSED, Math.max(0, rowsRead - (fetched == null ? 0 : fetched.size())));
+        host.counters.add(Counter.ROWS_READ, rowsRead);
+        host.counters.add(Counter.ROWS_REUSED, Math.max(0, rowsRead - (fetched == null ? 0 : fetched.size())));
+        host.counters.add(Counter.ROWS_READIED, rowsExpected);
         rowsRead = 0;
+        rowsExpected = 0;
         fetched = null;
         forgetReadings();
     }
@@ -179,7 +192,7 @@ final class Lookups implements Guesser.Rows {
         }
         Lookup lookup = fetched.get(reading);
         if (lookup == null) {
-            lookup = new Lookup(chain, reading, scans, maxBytes);
+            lookup = new Lookup(chain, reading, scans, maxBytes, this::forget);
             fetched.put(reading, lookup);
             source.fetch(lookup);
         }
@@ -194,7 +207,7 @@ final class Lookups implements Guesser.Rows {
     }
 
     private static void noteOrigin(Call call, Lookup lookup) {
-        Trace.Span span = call.notes().span;
+        Span span = call.notes().span;
         if (span != null) {
             span.servedBy = lookup.servedBy();
         }

@@ -12,28 +12,30 @@ final class Moves {
     private Moves() {}
 
     /** Gives a call, and all that it would call in turn, to a replica of a group. */
-    static void move(Call call, int group) {
-        Chain chain = call.chain;
+    static void move(CallTree tree, Call call, int group) {
+        ChainState chain = tree.state;
         Question question;
         Trail trail;
         try {
-            question = Question.of(call.invocation, chain.chains.limits);
-            trail = Paths.trailOf(call);
+            question = Question.of(call.invocation(), tree.host.limits);
+            trail = tree.paths.trailOf(call);
         } catch (RuntimeException e) {
-            chain.refuse(
-                    new Failure(Code.SERVICE_ERROR, "the argument of " + Paths.describe(call) + " cannot be encoded"));
+            chain.refuse(new Failure(
+                    Code.SERVICE_ERROR, "the argument of " + tree.paths.describe(call) + " cannot be encoded"));
             return;
         }
-        call.leave();
-        chain.chains.counters.increment(Counter.CALLS_MOVED);
+        // The replica that it goes to will call its callees again.
+        tree.abandonCallees(call);
+        call.away = true;
+        tree.host.counters.increment(Counter.CALLS_MOVED);
         Budget left = chain.terms.budget();
         // The call itself has been counted here, and will be counted there again.
         Budget share = new Budget(left.subReads() + 1, left.steps(), left.bytes());
         Terms terms = new Terms(chain.terms.frame(), chain.terms.deadlineAt(), trail, share);
         chain.await();
-        chain.groups.callLeft();
-        chain.chains.source.move(group, question, terms, chain.extras, conclusion -> {
-            if (call.isAway() && !chain.hasEnded()) {
+        tree.groups.callLeft();
+        tree.host.source.move(group, question, terms, chain.extras, conclusion -> {
+            if (call.away && !chain.hasEnded()) {
                 call.editNotes().concluded = conclusion;
                 chain.holdFetched(conclusion.result().size());
             }
@@ -42,24 +44,24 @@ final class Moves {
     }
 
     /** Ends a call as it ended where it went. This decodes its result, so it belongs in a pass. */
-    static void adopt(Call call, Conclusion conclusion) {
-        Chain chain = call.chain;
-        chain.groups.heights().addAll(conclusion.heights());
+    static void adopt(CallTree tree, Call call, Conclusion conclusion) {
+        ChainState chain = tree.state;
+        tree.groups.heights().addAll(conclusion.heights());
         if (conclusion.result() instanceof Failure failure && !failure.wasThrown()) {
             chain.refuse(failure);
             return;
         }
-        chain.lookups.note(conclusion.readings());
+        tree.lookups.note(conclusion.readings());
         Budget used = conclusion.spent();
-        if (!chain.charge(call, used.subReads() - 1, used.steps(), used.bytes())
-                || !chain.hold(call, conclusion.result().size())) {
+        if (!tree.charge(call, used.subReads() - 1, used.steps(), used.bytes())
+                || !tree.hold(call, conclusion.result().size())) {
             return;
         }
         try {
             switch (conclusion.result()) {
-                case Failure thrown -> call.finish(null, thrown);
+                case Failure thrown -> tree.fail(call, thrown);
                 case Result.Value value ->
-                    call.finish(call.convertResult(codec -> codec.fromBytes(value.bytes())), null);
+                    tree.finish(call, tree.convertResult(call, codec -> codec.fromBytes(value.bytes())));
             }
         } catch (Refusal e) {
             chain.refuse(e.failure());

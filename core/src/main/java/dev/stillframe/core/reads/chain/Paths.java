@@ -1,78 +1,103 @@
 package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.api.Caller;
-import dev.stillframe.core.group.catalog.Invocation;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What follows from the calls that led to a call, in its own chain and in that chain's {@link Trail}. */
 final class Paths {
-    private Paths() {}
+    private final Trail trail;
+    private final Limits limits;
+    private final boolean hasHops;
+
+    Paths(Trail trail, Limits limits) {
+        this.trail = trail;
+        this.limits = limits;
+        this.hasHops = !trail.hops().isEmpty();
+    }
 
     /** Whether a call's method is already on its path, with an equal argument if it is recursive. */
-    static boolean closesCycle(Call call) {
-        Invocation invocation = call.invocation;
-        for (Call above = call.parent; above != null; above = above.parent) {
-            if (above.invocation.method() == invocation.method()
-                    && above.invocation.shard().index() == invocation.shard().index()
-                    && (!invocation.method().recursive() || hopOf(above).equals(hopOf(call)))) {
-                return true;
-            }
-        }
-        Trail trail = call.chain.terms.trail();
-        return !trail.hops().isEmpty() && (isUpdating(call) || trail.hops().contains(hopOf(call)));
+    boolean closesCycle(Call call) {
+        boolean mayRepeat = call.parent != null && call.parent.methodsOnPath == call.methodsOnPath;
+        return (mayRepeat && repeatsCaller(call))
+                || (hasHops && (isUpdating(call) || trail.hops().contains(hopOf(call))));
     }
 
     /** Refuses a call that closes a cycle, and names the annotation that would allow it, if one would. */
-    static Failure cycle(Call call) {
+    Failure cycle(Call call) {
         String advice = "";
         if (isUpdating(call)) {
             advice = " (an update that reads its own shard must be marked @ReadsOwnService)";
-        } else if (!call.invocation.method().recursive()) {
+        } else if (!call.method.recursive()) {
             advice = " (a read that walks a tree can be marked @Recursive)";
         }
         return new Failure(Code.CYCLE, "the calls form a cycle: " + describe(call) + advice);
     }
 
-    static String describe(Call call) {
-        String here =
-                call.invocation.shard().name() + "." + call.invocation.method().name();
+    Failure tooDeep(Call call) {
+        return new Failure(
+                Code.TOO_DEEP,
+                "the path has too many calls (" + limits.describe(Limit.CALL_DEPTH) + "): " + describe(call));
+    }
+
+    String describe(Call call) {
+        String here = call.shard.name() + "." + call.method.name();
         if (call.parent != null) {
             return describe(call.parent) + " > " + here;
         }
-        return call.chain.terms.trail().hops().stream().map(hop -> hop + " > ").collect(Collectors.joining()) + here;
+        return trail.hops().stream().map(hop -> hop + " > ").collect(Collectors.joining()) + here;
     }
 
-    static Caller callerOf(Call call) {
-        return call.parent == null
-                ? call.chain.terms.trail().caller()
-                : call.parent.invocation.shard().asCaller();
+    Caller callerOf(Call call) {
+        return call.parent == null ? trail.caller() : call.parent.shard.asCaller();
     }
 
     /** All that came before a call. */
-    static Trail trailOf(Call call) {
-        Trail before = call.chain.terms.trail();
+    Trail trailOf(Call call) {
         ArrayDeque<Question> hops = new ArrayDeque<>();
         for (Call above = call.parent; above != null; above = above.parent) {
             hops.addFirst(hopOf(above));
         }
         return new Trail(
                 callerOf(call),
-                Stream.concat(before.hops().stream(), hops.stream()).toList(),
-                before.updating());
+                Stream.concat(trail.hops().stream(), hops.stream()).toList(),
+                trail.updating());
     }
 
-    private static boolean isUpdating(Call call) {
-        return call.invocation.shard().name().equals(call.chain.terms.trail().updating());
+    private boolean repeatsCaller(Call call) {
+        for (Call above = call.parent; above != null; above = above.parent) {
+            if (above.method == call.method
+                    && above.shard.index() == call.shard.index()
+                    && (!call.method.recursive()
+                            || (hashOf(above) == hashOf(call) && hopOf(above).equals(hopOf(call))))) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    private static Question hopOf(Call call) {
-        Invocation invocation = call.invocation;
-        return invocation.method().recursive()
-                ? Question.of(invocation, call.chain.chains.limits)
-                : new Question(invocation.shard().name(), invocation.method().name(), new byte[0]);
+    /** Without it, a walk up a tree would encode each argument again for every call below. */
+    private int hashOf(Call call) {
+        Call.Notes notes = call.editNotes();
+        if (notes.argumentHash == null) {
+            notes.argumentHash = Arrays.hashCode(hopOf(call).argument());
+        }
+        return notes.argumentHash;
+    }
+
+    private boolean isUpdating(Call call) {
+        return call.shard.name().equals(trail.updating());
+    }
+
+    private Question hopOf(Call call) {
+        return call.method.recursive()
+                ? Question.of(call.invocation(), limits)
+                : new Question(call.shard.name(), call.method.name(), new byte[0]);
     }
 }

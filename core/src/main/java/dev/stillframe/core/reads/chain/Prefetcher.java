@@ -6,14 +6,13 @@ import dev.stillframe.core.reads.prefetch.Guesser;
 import dev.stillframe.core.reads.prefetch.Habit;
 import dev.stillframe.core.reads.prefetch.Lesson;
 import dev.stillframe.core.reads.prefetch.Plan;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Begins one thread's calls, with their rows sought ahead. Most of a call's time would go in waiting for memory, or for
- * the network, one row after another. No answer depends on this: to take it out, call {@link Call#begin} in its place.
+ * Seeks one thread's rows ahead of its calls. Most of a call's time would go in waiting for memory, or for the network,
+ * one row after another. No answer depends on this.
  */
 final class Prefetcher {
     /** How many calls' rows are sought at once: about as many as stay in the processor's nearer caches. */
@@ -26,66 +25,65 @@ final class Prefetcher {
 
     private final Map<ServiceMethod, Habit> habits = new HashMap<>();
     private final Guesser guesser = new Guesser();
-    private final Invocation[] stride = new Invocation[STRIDE];
 
     /** What it has learnt would otherwise keep a replaced release in memory. */
     void forget() {
         habits.clear();
     }
 
-    /** Begins a call that was asked for by itself. A plan for its caller, or a lesson of it, covers it too. */
-    void begin(Call call) {
-        Call caller = call.parent;
-        Lesson lesson = caller == null ? null : caller.notes().lesson;
+    /** Whether a plan for its caller, or a lesson of that, covers a call that was asked for by itself. */
+    static boolean inherit(Call call, Call caller) {
+        call.foreseen = caller.foreseen;
+        Lesson lesson = caller.notes().lesson;
         if (lesson != null) {
             call.editNotes().lesson = lesson;
         }
-        if (caller != null && (caller.foreseen || lesson != null)) {
-            call.foreseen = caller.foreseen;
-            call.begin();
-        } else {
-            beginAll(call);
-        }
+        return caller.foreseen || lesson != null;
     }
 
-    /** Begins a call and all of its later siblings. */
-    void beginAll(Call first) {
+    Habit habitOf(ServiceMethod method) {
         if (habits.size() == MOST_METHODS) {
             forget();
         }
-        for (Call next = first; next != null && first.chain.isRunning(); ) {
-            next = beginStride(next);
+        return habits.computeIfAbsent(method, _ -> new Habit());
+    }
+
+    /**
+     * Seeks the rows of a call and of some later siblings, and returns the first that it has left. During an upgrade, one
+     * method's calls may be of two releases.
+     */
+    @Nullable
+    Call seek(Plan plan, Call first, Guesser.Rows rows) {
+        int count = 0;
+        Call end = first;
+        for (; end != null && count < STRIDE && end.method == first.method; end = end.nextSibling) {
+            count++;
+        }
+        if (count * plan.rows() >= LEAST_ROWS) {
+            Invocation[] stride = new Invocation[count];
+            int next = 0;
+            for (Call call = first; call != null && call != end; call = call.nextSibling) {
+                call.foreseen = true;
+                stride[next++] = call.invocation();
+            }
+            guesser.warm(plan, stride, rows);
+        }
+        return end;
+    }
+
+    /** Has a call that is about to begin watched, if its method's habit is being learnt. */
+    static void watch(Habit habit, Call call) {
+        Lesson lesson = habit.watch(call.invocation());
+        if (lesson != null) {
+            call.editNotes().lesson = lesson;
+            call.editNotes().teaches = true;
         }
     }
 
-    /** Returns the first call that it has left. During an upgrade, one method's calls may be of two releases. */
-    private @Nullable Call beginStride(Call first) {
-        ServiceMethod method = first.invocation.method();
-        Habit habit = habits.computeIfAbsent(method, _ -> new Habit());
-        Plan plan = habit.plan();
-        Lookups lookups = first.chain.lookups;
-        int count = 0;
-        Call end = first;
-        for (; end != null && count < STRIDE && end.invocation.method() == method; end = end.nextSibling) {
-            stride[count++] = end.invocation;
+    /** For a call that has begun and must wait. */
+    void sendAhead(Plan plan, Call call, Guesser.Rows rows) {
+        if (plan.rows() > 1) {
+            guesser.sendAhead(plan, call.invocation(), rows);
         }
-        boolean foreseen = count * plan.rows() >= LEAST_ROWS;
-        if (foreseen) {
-            lookups.countPrefetched(guesser.warm(plan, stride, count, lookups));
-        }
-        Arrays.fill(stride, 0, count, null);
-        for (Call call = first; call != null && call != end; call = call.nextSibling) {
-            call.foreseen = foreseen;
-            Lesson lesson = habit.watch(call.invocation);
-            if (lesson != null) {
-                call.editNotes().lesson = lesson;
-                call.editNotes().teaches = true;
-            }
-            call.begin();
-            if (!call.isFinished() && plan.rows() > 1 && first.chain.isRunning()) {
-                guesser.sendAhead(plan, call.invocation, lookups);
-            }
-        }
-        return end;
     }
 }

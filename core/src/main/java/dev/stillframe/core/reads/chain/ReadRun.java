@@ -11,18 +11,21 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.codec.BadValueException;
 import dev.stillframe.core.codec.Codec;
-import dev.stillframe.core.group.catalog.Invocation;
+import dev.stillframe.core.codec.UnknownNameException;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.Skew;
+import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Budget;
-import dev.stillframe.core.group.run.Logged;
 import dev.stillframe.core.group.run.Run;
 import dev.stillframe.core.group.run.Tables;
-import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.reads.prefetch.Habit;
 import dev.stillframe.core.reads.prefetch.Lesson;
+import dev.stillframe.core.reads.prefetch.Plan;
 import dev.stillframe.core.runtime.call.Failure;
 import java.time.Instant;
 import java.util.List;
@@ -30,11 +33,11 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a call's method, and the {@link Read} that it is given. Methods are deterministic, so a later run asks for
- * the same callees in the same order, and is handed those that an earlier one made. It reads and decodes its rows anew,
- * so the run that finishes is charged the same however many came before it.
+ * Runs a chain's calls at one depth, one at a time, and is the {@link Read} that each is given. Methods are deterministic, so
+ * a later run asks for the same callees in the same order, and is handed those that an earlier one made. It reads and decodes
+ * its rows anew, so the run that finishes is charged the same however many came before it.
  */
-final class ReadRun extends Run implements Read {
+final class ReadRun extends Run implements Read, Call.Asker {
     /** A call that has waited this often for one group, time after time, would do better there. */
     private static final int MOST_WAITS = 3;
 
@@ -44,8 +47,15 @@ final class ReadRun extends Run implements Read {
     /** Rows are not counted in steps, but they too take a thread's time. */
     private static final int ROW_BYTES_PER_STEP = 4;
 
-    private final Call call;
-    private final Chain chain;
+    private final ChainHost host;
+    private final ChainState chain;
+    private final CallTree tree;
+    private final int depth;
+    private final Allowance allowance = new Allowance(0, 0);
+    private @Nullable ReadRun inner;
+
+    // The rest is of the run that is under way.
+    private Call call;
 
     /** The last callee that this run has asked for. */
     private @Nullable Call lastCallee;
@@ -60,31 +70,88 @@ final class ReadRun extends Run implements Read {
     private long rowHeapBytes;
 
     /** Where the call should go once this run has halted, if anywhere. */
-    private int moveTo = Topology.NO_GROUP;
+    private int moveTo;
 
-    ReadRun(Call call) {
-        super(call.invocation.shard(), call.invocation.method());
-        this.call = call;
-        this.chain = call.chain;
+    ReadRun(CallTree tree, Call first, int depth) {
+        super(first.shard, first.method);
+        this.host = tree.host;
+        this.chain = tree.state;
+        this.tree = tree;
+        this.depth = depth;
+        this.call = first;
     }
 
-    void run() {
+    /** Begins a call and all of its later siblings, with their rows sought ahead. */
+    void beginAll(Call first) {
+        for (Call next = first; next != null && chain.isRunning(); ) {
+            Habit habit = host.prefetcher.habitOf(next.method);
+            Plan plan = habit.plan();
+            Call end = host.prefetcher.seek(plan, next, tree.lookups);
+            for (; next != null && next != end; next = next.nextSibling) {
+                Prefetcher.watch(habit, next);
+                begin(next);
+                if (!next.isFinished() && chain.isRunning()) {
+                    host.prefetcher.sendAhead(plan, next, tree.lookups);
+                }
+            }
+        }
+    }
+
+    /** A call's part of a later pass. Callees go first, so that a caller finds their answers complete. */
+    void resume(Call open) {
+        Conclusion concluded = open.notes().concluded;
+        Awaited awaited = open.notes().awaited;
+        boolean calleesSettled = true;
+        for (Call callee = open.firstCallee; callee != null; callee = callee.nextSibling) {
+            if (!callee.settled) {
+                innerFor(callee).resume(callee);
+                calleesSettled &= callee.settled;
+            }
+        }
+        if (open.isFinished()) {
+            open.settled = calleesSettled;
+        } else if (open.away && concluded != null && chain.isRunning()) {
+            Moves.adopt(tree, open, concluded);
+        } else if (!open.away && chain.isRunning() && (awaited == null || awaited.isFinished())) {
+            run(open);
+        }
+    }
+
+    /** Makes a call's first run, unless it must first pass a gate. */
+    private void begin(Call made) {
+        made.shard.countCall();
+        Extras extras = chain.extras;
+        if (extras.tracing()) {
+            made.editNotes().span = new Span(host.clock.getAsLong());
+        }
+        if (extras.gate() != null && !tree.hasMovedHere(made)) {
+            chain.await();
+            extras.gate().pass(made.group(), chain::arrived, chain::abort);
+            return;
+        }
+        // A call that is traced or learnt from has notes, and must be seen to read its rows.
+        Call earlier = made.hasNotes() ? null : tree.repeats.earlier(made);
+        if (earlier == null && chain.isRunning()) {
+            run(made);
+        } else if (earlier != null && tree.charge(made, 0, earlier.steps, earlier.bytes)) {
+            tree.finish(made, earlier.value);
+        }
+    }
+
+    private void run(Call open) {
+        takeUp(open);
         Budget budget = chain.terms.budget();
         long steps = Math.min(budget.steps(), chain.effortLeft());
         boolean shortened = steps < budget.steps();
         long bytes = budget.bytes();
-        Allowance allowance = chain.chains.allowanceAt(call.depth);
         allowance.reset(steps, bytes);
         Object result = ServiceMethod.HALTED;
         Failure thrown = null;
-        call.run = this;
         try {
-            result = invoke(allowance);
+            result = invoke();
         } catch (Throwable e) {
             thrown = failureOf(e);
         }
-        call.run = null;
-
         long used = steps - allowance.steps();
         long allocated = bytes - allowance.bytes();
         Allowance.Exceeded exceeded = allowance.exceeded();
@@ -93,52 +160,71 @@ final class ReadRun extends Run implements Read {
             return;
         }
         if (exceeded != null) {
-            chain.log(takeLog());
-            chain.refuse(Budget.over(exceeded, chain.chains.limits, path()));
+            tree.log(takeLog());
+            chain.refuse(Budget.over(exceeded, host.limits, path()));
         } else if (thrown != null || result != ServiceMethod.HALTED) {
-            Logged logged = takeLog();
-            chain.log(logged);
-            if (chain.charge(call, 0, used, allocated + rowBytes) && hold(allocated, true)) {
-                chain.lookups.count(call, rows);
-                call.finish(thrown == null ? result : null, thrown);
-                if (thrown == null
-                        && call.firstCallee == null
-                        && !knowsCaller
-                        && logged.lines().isEmpty()) {
-                    chain.repeats.remember(call);
-                }
-            }
+            finish(result, thrown, used, allocated);
         } else if (hold(allocated, false) && moveTo != Topology.NO_GROUP) {
-            Moves.move(call, moveTo);
+            Moves.move(tree, open, moveTo);
         }
         // A chain whose work is done gains nothing by starting again on another thread.
-        if (call.parent != null || !call.isFinished()) {
+        if (open.parent != null || !open.isFinished()) {
             chain.ran(used + rowBytes / ROW_BYTES_PER_STEP);
         }
     }
 
-    private @Nullable Object invoke(Allowance allowance) {
-        Object given = call.invocation.argument();
+    private void takeUp(Call open) {
+        reuseFor(open.shard, open.method);
+        call = open;
+        lastCallee = null;
+        knowsCaller = false;
+        rows = 0;
+        rowBytes = 0;
+        rowHeapBytes = 0;
+        moveTo = Topology.NO_GROUP;
+    }
+
+    private @Nullable Object invoke() {
+        Object given = call.argument;
         Object argument = method.argument().isShareable()
                 ? given
                 : shard.program().metered(allowance, () -> method.argument().isolate(given));
         Object result = method.run(this, argument, null, allowance);
-        if (result == ServiceMethod.HALTED || method.result().passesAsItIs(result, mostValueBytes())) {
+        if (result == ServiceMethod.HALTED || method.result().passesAsItIs(result, host.mostValueBytes)) {
             return result;
         }
         return shard.program().metered(allowance, () -> admit(method.result(), result));
     }
 
+    private void finish(@Nullable Object result, @Nullable Failure thrown, long used, long allocated) {
+        boolean silent = !hasLogged();
+        if (!silent) {
+            tree.log(takeLog());
+        }
+        if (!tree.charge(call, 0, used, allocated + rowBytes) || !hold(allocated, true)) {
+            return;
+        }
+        tree.lookups.count(call, rows);
+        if (thrown != null) {
+            tree.fail(call, thrown);
+            return;
+        }
+        tree.finish(call, result);
+        if (call.firstCallee == null && !knowsCaller && silent) {
+            tree.repeats.remember(call);
+        }
+    }
+
     @Override
     public <K, V> Optional<V> get(Table<K, V> table, K key) {
         TableType type = Tables.own(shard, table);
-        Decoder row = chain.lookups.row(call, Tables.writeKey(shard, type, key, chain.chains.key));
+        Decoder row = tree.lookups.row(call, Tables.writeKey(shard, type, key, host.key));
         if (row == null) {
             return haltFor(null, shard.group());
         }
         Lesson lesson = call.notes().lesson;
         if (lesson != null) {
-            lesson.read(shard, type, chain.chains.key, row);
+            lesson.read(shard, type, host.key, row);
         }
         int length = row.remaining();
         if (!count(Range.ROW_OVERHEAD_BYTES + length, HeapBytes.of(length))) {
@@ -152,34 +238,40 @@ final class ReadRun extends Run implements Read {
     @Override
     protected List<? extends Row<?, ?>> scan(TableType table, Range range) {
         long maxBytes = chain.terms.budget().bytes();
-        Range affordable = range.affordable(chain.chains.limits.get(Limit.ALLOCATION_BYTES));
+        Range affordable = range.affordable(host.limits.get(Limit.ALLOCATION_BYTES));
         Lesson lesson = call.notes().lesson;
         if (lesson != null) {
             lesson.scanned(shard, table, range);
         }
-        List<Entry> found = chain.lookups.range(call, affordable, maxBytes);
-        if (found == Lookups.TOO_MANY) {
-            moveTo = shard.group();
-            return halt();
+        ScannedRows found = host.scanned;
+        try {
+            return switch (tree.lookups.range(call, affordable, maxBytes, found)) {
+                case FOUND -> {
+                    long overhead = Range.ROW_OVERHEAD_BYTES * (found.count() + 1L);
+                    yield count(overhead + found.bytes(), overhead + found.heapBytes()) ? found.decode(table) : halt();
+                }
+                case AWAITED -> haltFor(null, shard.group());
+                case TOO_MANY -> {
+                    moveTo = shard.group();
+                    yield halt();
+                }
+            };
+        } finally {
+            found.clear();
         }
-        if (found == null) {
-            return haltFor(null, shard.group());
-        }
-        long overhead = Range.ROW_OVERHEAD_BYTES * (found.size() + 1L);
-        return count(overhead + Range.bytesOf(found), overhead + Lookup.heapBytesOf(found))
-                ? Tables.decode(table, found)
-                : halt();
     }
 
     @Override
     protected Pending<?> start(Shard callee, ServiceMethod read, @Nullable Object argument) {
-        Object admitted = admit(read.argument(), argument);
+        Object admitted = read.argument().passesAsItIs(argument, host.mostValueBytes)
+                ? argument
+                : admit(read.argument(), argument);
         Call earlier = lastCallee == null ? call.firstCallee : lastCallee.nextSibling;
         if (earlier != null && chain.isRunning()) {
             lastCallee = earlier;
             return earlier;
         }
-        Call made = chain.isRunning() ? chain.call(call, new Invocation(callee, read, admitted)) : null;
+        Call made = chain.isRunning() ? tree.add(this, call, depth + 1, callee, read, admitted) : null;
         if (made == null) {
             halt();
             return this::halt;
@@ -190,10 +282,12 @@ final class ReadRun extends Run implements Read {
             lastCallee.nextSibling = made;
         }
         lastCallee = made;
-        if (!gathering) {
-            chain.chains.prefetcher.begin(made);
-        } else if (firstGathered == null) {
-            firstGathered = made;
+        if (gathering) {
+            firstGathered = firstGathered == null ? made : firstGathered;
+        } else if (Prefetcher.inherit(made, call)) {
+            innerFor(made).begin(made);
+        } else {
+            innerFor(made).beginAll(made);
         }
         return made;
     }
@@ -210,7 +304,7 @@ final class ReadRun extends Run implements Read {
         gathering = false;
         firstGathered = null;
         if (first != null) {
-            chain.chains.prefetcher.beginAll(first);
+            innerFor(first).beginAll(first);
         }
     }
 
@@ -221,21 +315,27 @@ final class ReadRun extends Run implements Read {
 
     @Override
     public Instant now() {
-        return instantOf(chain.terms.frame());
+        Decoder row = tree.lookups.row(call, new Encoder().raw(Skew.key()));
+        if (row == null) {
+            return haltFor(null, shard.group());
+        }
+        return instantOf((row == Source.NO_ROW ? Skew.NONE : Skew.read(row)).timeAt(chain.terms.frame()));
     }
 
     @Override
     public Caller caller() {
         knowsCaller = true;
-        return Paths.callerOf(call);
+        return tree.paths.callerOf(call);
     }
 
     @Override
     public String path() {
-        return Paths.describe(call);
+        return tree.paths.describe(call);
     }
 
-    Object resultOf(Call callee) {
+    /** As this run's release reads it, and out of any other run's reach. */
+    @Override
+    public Object resultOf(Call callee) {
         if (!callee.isFinished()) {
             return haltFor(callee, callee.group());
         }
@@ -243,18 +343,36 @@ final class ReadRun extends Run implements Read {
         if (failure != null) {
             throw raise(failure);
         }
-        return cast(callee.valueForCaller());
+        Codec codec = callee.method.result();
+        Codec own = callee.notes().callersCodec;
+        if (own == null) {
+            return cast(codec.isShareable() ? callee.value : codec.isolate(callee.value));
+        }
+        try {
+            Allowance apart = Budget.of(host.limits).allowance();
+            return cast(own.fromBytes(callee.shard.program().metered(apart, () -> codec.toBytes(callee.value))));
+        } catch (UnknownNameException e) {
+            chain.refuse(Arguments.ofAnotherRelease(e));
+            throw e;
+        }
     }
 
-    /** Ends this run, for want of callees that begin in a group, or else of a row there. */
+    @Override
     @SuppressWarnings("TypeParameterUnusedInFormals")
-    <T> T haltFor(@Nullable Awaited callees, int group) {
+    public <T> T haltFor(@Nullable Awaited callees, int group) {
         // A replicated read waits for each callee wherever it runs.
         boolean wouldHelp = callees == null || chain.extras.gate() == null;
-        if (call.waitFor(callees, group) > MOST_WAITS && wouldHelp && !call.hasMovedHere()) {
+        if (call.waitFor(callees, group) > MOST_WAITS && wouldHelp && !tree.hasMovedHere(call)) {
             moveTo = group;
         }
         return halt();
+    }
+
+    private ReadRun innerFor(Call callee) {
+        if (inner == null) {
+            inner = new ReadRun(tree, callee, depth + 1);
+        }
+        return inner;
     }
 
     /** Counts rows as allocation, and returns false if the chain was refused for it. */
@@ -263,7 +381,7 @@ final class ReadRun extends Run implements Read {
         rowBytes += bytes;
         rowHeapBytes += Range.ROW_OVERHEAD_BYTES + heapBytes;
         if (rowBytes > chain.terms.budget().bytes()) {
-            chain.refuse(Budget.over(Limit.ALLOCATION_BYTES, chain.chains.limits, path()));
+            tree.refuseOver(Limit.ALLOCATION_BYTES, call);
             return false;
         }
         if (rowBytes / ROW_BYTES_PER_STEP > chain.effortLeft()) {
@@ -282,23 +400,19 @@ final class ReadRun extends Run implements Read {
         if (!lastRun) {
             call.editNotes().runBytes += more;
         }
-        return chain.hold(call, more);
+        return tree.hold(call, more);
     }
 
     /** A value that is about to pass between services: out of its maker's reach, and within the limit on size. */
     private @Nullable Object admit(Codec codec, @Nullable Object value) {
         try {
-            return codec.admit(value, mostValueBytes());
+            return codec.admit(value, host.mostValueBytes);
         } catch (BadValueException e) {
             if (!e.isTooLarge()) {
                 throw e;
             }
-            chain.refuse(Budget.over(Limit.VALUE_BYTES, chain.chains.limits, path()));
+            tree.refuseOver(Limit.VALUE_BYTES, call);
             return null;
         }
-    }
-
-    private long mostValueBytes() {
-        return chain.chains.mostValueBytes;
     }
 }

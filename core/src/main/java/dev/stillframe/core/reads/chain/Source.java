@@ -3,8 +3,6 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.ledger.Range;
-import dev.stillframe.core.group.state.Entry;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +25,14 @@ public interface Source {
     @Nullable
     Decoder find(int group, byte[] key, int length, long frame);
 
-    /** What {@link Range#scan} would return, or null if that is not at hand. */
-    @Nullable
-    List<Entry> scan(int group, Range range, long frame, long maxBytes);
+    /** Gives what {@link Range#scan} would return, or returns false if that is not at hand. */
+    boolean scan(int group, Range range, long frame, long maxBytes, ScannedRows into);
 
     /** Names a row that is likely to be read soon. */
     default void expect(int group, byte[] key, int length) {}
+
+    /** Names the key at which a scan is likely to start soon. */
+    default void expectScan(int group, byte[] key, int length) {}
 
     /** Makes the rows that are expected quicker to find, by seeking them all at once. */
     default void prefetch() {}

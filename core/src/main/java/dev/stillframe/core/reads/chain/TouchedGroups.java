@@ -2,10 +2,12 @@ package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
-import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.call.Refusal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,9 +21,18 @@ import org.jspecify.annotations.Nullable;
  * before every such guess is confirmed, and a wrong one starts it again.
  */
 final class TouchedGroups {
-    static final byte[] DEPLOYMENT_KEY = Deployment.key();
+    /** Binds a call as a given release understands it. */
+    @FunctionalInterface
+    interface Binding {
+        Invocation bind(Catalog catalog) throws Refusal;
+    }
 
-    private final Chain chain;
+    /** Groups disagree about a shard's place only while it moves, so a longer search is following guesses in a ring. */
+    private static final int MOST_REDIRECTIONS = 16;
+
+    private final Source source;
+    private final ChainState chain;
+    private final Lookups lookups;
 
     /** By group, the code on which its calls run. Null for a group that has not been entered. */
     private @Nullable Catalog[] catalogs;
@@ -36,9 +47,11 @@ final class TouchedGroups {
     /** A group whose code the chain awaits, and whose jar may never come here. */
     private int lackingJar = Topology.NO_GROUP;
 
-    TouchedGroups(Chain chain) {
+    TouchedGroups(ChainHost host, ChainState chain, Lookups lookups) {
+        this.source = host.source;
+        this.lookups = lookups;
         this.chain = chain;
-        this.catalogs = new Catalog[chain.chains.settings.topology().groups()];
+        this.catalogs = new Catalog[host.settings.topology().groupBound()];
         this.running = new Placement[catalogs.length];
         this.heights = new Heights(catalogs.length);
     }
@@ -52,9 +65,24 @@ final class TouchedGroups {
     /** Enters a shard's group, and returns whether that runs this very shard, as far as is known. */
     boolean runs(Shard shard) {
         int group = shard.group();
-        if (group < running.length && running[group] == shard.placement()) {
-            return true;
+        return (group < running.length && running[group] == shard.placement()) || findsRunning(shard);
+    }
+
+    /** Binds a call again until it names a group whose own catalog agrees that the shard is there. */
+    Invocation place(Invocation guess, Binding binding) throws Refusal {
+        Invocation invocation = guess;
+        for (int left = MOST_REDIRECTIONS; left > 0; left--) {
+            Catalog catalog = enter(invocation.shard().group());
+            if (catalog.runs(invocation.shard())) {
+                return invocation;
+            }
+            invocation = binding.bind(catalog);
         }
+        throw new Refusal(Code.UNAVAILABLE, "no group has " + guess.shard().name() + " in this frame");
+    }
+
+    private boolean findsRunning(Shard shard) {
+        int group = shard.group();
         boolean runs = enter(group).runs(shard);
         running[group] = runs ? shard.placement() : null;
         return runs;
@@ -67,7 +95,7 @@ final class TouchedGroups {
         }
         Catalog catalog = confirmed(group);
         if (catalog == null) {
-            catalog = chain.chains.source.likelyCatalog();
+            catalog = source.likelyCatalog();
             guessed.add(group);
         }
         catalogs[group] = catalog;
@@ -117,7 +145,7 @@ final class TouchedGroups {
             return "this node lacks a jar that " + Topology.groupName(lackingJar) + " runs: deploy again";
         }
         return entered()
-                .mapToObj(chain.chains.source::trouble)
+                .mapToObj(source::trouble)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
@@ -133,10 +161,10 @@ final class TouchedGroups {
 
     /** Notes a group's height and returns its code, or else has the chain wait for what is missing and returns null. */
     private @Nullable Catalog confirmed(int group) {
-        Source source = chain.chains.source;
+
         GroupState state = source.stateOf(group, chain.terms.frame());
         if (state == null) {
-            Lookup row = chain.lookups.await(group, DEPLOYMENT_KEY);
+            Lookup row = lookups.await(group, Lookups.DEPLOYMENT_KEY);
             if (!row.isFilled()) {
                 return null;
             }

@@ -11,20 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a finished chain's tree of calls as JSON, with times counted from its start. */
 record Trace(Settings settings, Heights heights, Call root, JsonGenerator out) {
-    /** What one call of a traced chain notes. */
-    static final class Span {
-        final long startedAt;
-        long endedAt;
-        int rows;
-
-        /** A node from which it fetched a row, if it fetched any. */
-        int servedBy = Topology.NO_NODE;
-
-        Span(long startedAt) {
-            this.startedAt = startedAt;
-        }
-    }
-
     void write(@Nullable String traceparent) throws IOException {
         write(root, traceparent);
     }
@@ -38,8 +24,8 @@ record Trace(Settings settings, Heights heights, Call root, JsonGenerator out) {
         if (traceparent != null) {
             out.writeStringField("traceparent", traceparent);
         }
-        out.writeStringField("service", call.invocation.shard().name());
-        out.writeStringField("method", call.invocation.method().name());
+        out.writeStringField("service", call.shard.name());
+        out.writeStringField("method", call.method.name());
         out.writeStringField("group", Topology.groupName(call.group()));
         out.writeNumberField("height", heights.of(call.group()));
         if (!moved) {

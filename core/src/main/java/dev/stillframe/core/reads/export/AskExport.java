@@ -10,15 +10,23 @@ import org.jspecify.annotations.Nullable;
  * Asks a replica for its group's part of a table. The answer is an {@link Exported}.
  *
  * @param page where to go on with the rows at the frame, or null for the changes after it
+ * @param byTenure whether the asker goes by {@link Tenure}s. Release 0.2.0 does not, and neither writes nor reads this
  */
 public record AskExport(
         long id,
         String service,
         String table,
         long frame,
-        @Nullable Page page) implements LinkMessage {
+        @Nullable Page page,
+        boolean byTenure) implements LinkMessage {
     public static AskExport read(Decoder in) {
-        return new AskExport(in.i64(), in.string(), in.string(), in.i64(), in.bool() ? Page.read(in) : null);
+        return new AskExport(
+                in.i64(),
+                in.string(),
+                in.string(),
+                in.i64(),
+                in.bool() ? Page.read(in) : null,
+                in.remaining() > 0 && in.bool());
     }
 
     @Override
@@ -32,5 +40,6 @@ public record AskExport(
         if (page != null) {
             page.write(out);
         }
+        out.bool(byTenure);
     }
 }

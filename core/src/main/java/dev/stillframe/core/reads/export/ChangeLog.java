@@ -1,103 +1,228 @@
 package dev.stillframe.core.reads.export;
 
+import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Ledger;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The changes of this group's recent certified blocks, for as long as their share of the heap lasts. */
+/**
+ * Sorts the changes of this group's certified blocks into a {@link TableLog} for each table, by the layout that each block
+ * ran under. They share a part of the heap, and the largest gives way, so a busy table never costs a quiet one its past.
+ */
 final class ChangeLog {
+    /** A table that a client has asked for within this time may take so many times the room of another. */
+    private static final long FOLLOWED_MICROS = 3_600_000_000L;
 
-    private static final int BLOCK_OVERHEAD_BYTES = 96;
+    private static final int FOLLOWED_WEIGHT = 32;
 
-    /** A block's changes, with the deployment's row before and after it. */
-    record Block(long stamp, Changes changes, byte @Nullable [] before, byte @Nullable [] after) {
-        long bytes() {
-            return BLOCK_OVERHEAD_BYTES + HeapBytes.of(changes.bytes());
-        }
-    }
+    private record Owner(TableLog log, int shard) {}
 
     private final Ledger ledger;
+    private final Catalogs catalogs;
+    private final int group;
     private final long mostBytes;
     private final byte[] deploymentKey = Deployment.key();
-    private final TreeMap<Long, Block> blocks = new TreeMap<>();
-    private long bytes;
-    private byte @Nullable [] deployment;
+    private final Map<TableLog, Encoder> sorted = new LinkedHashMap<>();
+    private Map<String, TableLog> tables = Map.of();
+
+    /** By prefix, the tables of the shards that this group holds. What it copies in before, or clears away after, is no change. */
+    private Map<Long, Owner> owners = Map.of();
+
+    /** Null if the jars of the last block's code are gone. */
+    private @Nullable Catalog code;
+
     private @Nullable Header last;
+    private long bytes;
 
-    /** It has every change that is stamped after this. */
-    private long since = Long.MAX_VALUE;
-
-    ChangeLog(Ledger ledger, long heapBytes) {
+    ChangeLog(Ledger ledger, Catalogs catalogs, Settings settings) {
         this.ledger = ledger;
-        this.mostBytes = heapBytes / 100 * Settings.CHANGES_HEAP_PERCENT;
+        this.catalogs = catalogs;
+        this.group = settings.group();
+        this.mostBytes = settings.heapBytes() / 100 * Settings.CHANGES_HEAP_PERCENT;
     }
 
-    /** Takes in the heights that have been certified since the last time. */
+    /** Takes in the heights that have been certified since the last time, as far as their code is loaded. */
     void catchUp() {
-        Header reached = last;
-        if (reached == null || reached.height() < ledger.oldest().height()) {
-            reached = startAt(ledger.oldest());
+        if ((last == null || last.height() < ledger.oldest().height()) && !startAt(ledger.oldest())) {
+            return;
         }
-        while (reached.height() < ledger.certified().height()) {
+        for (Header reached = Objects.requireNonNull(last);
+                reached.height() < ledger.certified().height(); ) {
             AppliedBlock next = Objects.requireNonNull(ledger.atHeight(reached.height() + 1));
-            if (next.header().format() < Header.FORMAT
-                    && !Arrays.equals(next.header().root(), reached.root())) {
-                // Such a block does not say what it changed.
-                startAt(next);
-            } else if (!next.changes().isEmpty()) {
-                add(next);
+            // A block of format 1 does not say what it changed.
+            boolean untold = next.header().format() < Header.FORMAT
+                    && !Arrays.equals(next.header().root(), reached.root());
+            if (!(untold ? startAt(next) : add(next))) {
+                return;
             }
             reached = next.header();
+            last = reached;
         }
-        last = reached;
     }
 
-    boolean reachesBackTo(long frame) {
-        return frame >= since;
+    /** The stamp of the last block that it has taken in. */
+    long reached() {
+        return last == null ? Long.MIN_VALUE : last.stamp();
     }
 
-    Collection<Block> after(long frame) {
-        return blocks.tailMap(frame, false).values();
+    long reachedHeight() {
+        return last == null ? -1 : last.height();
+    }
+
+    /** The code at that stamp, if it is known. */
+    @Nullable
+    Catalog code() {
+        return code;
+    }
+
+    /** Null if that code has no such table. */
+    @Nullable
+    TableLog askFor(String service, String table) {
+        TableLog log = tables.get(service + "/" + table);
+        if (log != null) {
+            log.askedAt = reached();
+        }
+        return log;
     }
 
     long bytes() {
         return bytes;
     }
 
-    private Header startAt(AppliedBlock base) {
-        blocks.clear();
-        bytes = 0;
-        since = base.stamp();
-        deployment = base.state().get(deploymentKey);
-        return base.header();
+    /** The code that a deployment's row names, or null until it is loaded. */
+    @Nullable
+    Catalog codeOf(byte @Nullable [] row) {
+        Catalog loaded = catalogs.ifLoaded(row);
+        return loaded != null || catalogs.lacksJarOf(row) ? loaded : catalogs.of(row);
     }
 
-    private void add(AppliedBlock block) {
-        byte[] before = deployment;
-        Changes.Cursor first = block.changes().cursor();
-        if (first.next() && Arrays.equals(first.key(), deploymentKey)) {
-            deployment = first.isDelete() ? null : first.value();
+    private boolean startAt(AppliedBlock base) {
+        tables = Map.of();
+        owners = Map.of();
+        bytes = 0;
+        last = layOut(base.state().get(deploymentKey), base.stamp()) ? base.header() : null;
+        return last != null;
+    }
+
+    private boolean add(AppliedBlock block) {
+        Map<Long, Owner> before = owners;
+        long prefix = 0;
+        Owner owner = null;
+        for (Changes.Cursor row = block.changes().cursor(); row.next(); ) {
+            if (row.keyLength() == deploymentKey.length && Arrays.equals(row.key(), deploymentKey)) {
+                // It is the first of all rows.
+                if (!layOut(row.isDelete() ? null : row.value(), block.stamp())) {
+                    return false;
+                }
+            } else if (row.keyLength() >= Long.BYTES) {
+                long next = new Decoder(row.buffer(), row.keyOffset(), Long.BYTES).i64();
+                if (next != prefix) {
+                    prefix = next;
+                    owner = ownerOf(prefix, before);
+                }
+                if (owner != null) {
+                    write(row, owner.shard(), sorted.computeIfAbsent(owner.log(), _ -> new Encoder()));
+                }
+            }
         }
-        // A copy, or it would keep the whole of its log entry alive.
-        Encoder copy = block.changes().write(new Encoder(block.changes().bytes() + Long.BYTES + 2));
-        Block kept = new Block(block.stamp(), Changes.read(new Decoder(copy.buffer())), before, deployment);
-        blocks.put(kept.stamp(), kept);
-        bytes += kept.bytes();
+        sorted.forEach((log, rows) -> keep(log, block.stamp(), rows));
+        sorted.clear();
+        makeRoom(block.stamp());
+        return true;
+    }
+
+    /** A shard that the block gave up was this group's for a part of it. */
+    private @Nullable Owner ownerOf(long prefix, Map<Long, Owner> before) {
+        Owner now = owners.get(prefix);
+        Owner earlier = now == null ? before.get(prefix) : null;
+        return earlier != null && tables.containsValue(earlier.log()) ? earlier : now;
+    }
+
+    private void write(Changes.Cursor row, int shard, Encoder out) {
+        if (out.size() > mostBytes) {
+            // It will be forgotten as soon as it is added.
+            return;
+        }
+        int keyLength = row.keyLength() - Long.BYTES;
+        out.varint(shard).varint(keyLength).raw(row.buffer(), row.keyOffset() + Long.BYTES, keyLength);
+        out.bool(!row.isDelete());
+        if (!row.isDelete()) {
+            out.varint(row.valueLength()).raw(row.buffer(), row.valueOffset(), row.valueLength());
+        }
+    }
+
+    private void keep(TableLog log, long stamp, Encoder rows) {
+        bytes -= log.bytes();
+        log.add(stamp, rows.toBytes());
+        bytes += log.bytes();
+    }
+
+    /** Goes on under another deployment's row, or returns false if its code has yet to load. */
+    private boolean layOut(byte @Nullable [] row, long stamp) {
+        Catalog next = codeOf(row);
+        if (next == null && !catalogs.lacksJarOf(row)) {
+            return false;
+        }
+        Map<String, TableLog> kept = new LinkedHashMap<>();
+        owners = new HashMap<>();
+        for (Placement release : next == null ? List.<Placement>of() : next.placements()) {
+            release.program()
+                    .services()
+                    .forEach(service -> service.tables()
+                            .forEach(
+                                    table -> kept.put(nameOf(table), layOut(table, release.shardsOf(service), stamp))));
+        }
+        code = next;
+        tables = kept;
+        bytes = kept.values().stream().mapToLong(TableLog::bytes).sum();
+        return true;
+    }
+
+    /** A table that was not there just before, or had another shape, has no past. */
+    private TableLog layOut(TableType table, List<Shard> shards, long stamp) {
+        List<Shard> own =
+                shards.stream().filter(shard -> shard.group() == group).toList();
+        var held = new TableLog.Held(own.stream().map(Shard::index).toList(), shards.size());
+        byte[] shape = TableLog.shapeOf(table, shards.getFirst().placement().release());
+        TableLog known = tables.get(nameOf(table));
+        TableLog log = known != null && Arrays.equals(known.shape(), shape) ? known : new TableLog(shape, stamp, held);
+        log.hold(stamp, held);
+        own.forEach(shard -> owners.put(shard.prefixOf(table), new Owner(log, shard.index())));
+        return log;
+    }
+
+    private static String nameOf(TableType table) {
+        return table.service().name() + "/" + table.name();
+    }
+
+    /** It takes a sixteenth at a time, so that most blocks need no search. */
+    private void makeRoom(long stamp) {
         while (bytes > mostBytes) {
-            Block oldest = blocks.pollFirstEntry().getValue();
-            bytes -= oldest.bytes();
-            since = oldest.stamp();
+            TableLog largest = Collections.max(
+                    tables.values(),
+                    Comparator.comparingLong(
+                            log -> log.bytes() * (log.askedAt > stamp - FOLLOWED_MICROS ? 1 : FOLLOWED_WEIGHT)));
+            bytes -= largest.bytes();
+            largest.trimTo(largest.bytes() * 15 / 16);
+            bytes += largest.bytes();
         }
     }
 }

@@ -3,22 +3,25 @@ package dev.stillframe.core.reads.export;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.reads.fetch.OwnRows;
 import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.core.runtime.node.Node;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** Answers other nodes' {@link AskExport}s from this group's certified state and recent changes. */
 public final class ExportServer {
     private static final int MOST_JOBS = 2;
 
-    /** The changes, of any table, that one answer looks through. */
-    private static final long SEARCHED_BYTES = 4 << 20;
+    /** Unless somebody asks, changes are sorted this many at a time, while the code for it is in the cache. */
+    private static final long GATHERED_MICROS = 400_000;
 
     private final Node node;
     private final OwnRows own;
@@ -34,10 +37,23 @@ public final class ExportServer {
         this.ledger = ledger;
         this.catalogs = catalogs;
         this.inTouch = inTouch;
-        this.log = new ChangeLog(ledger, node.settings().heapBytes());
+        this.log = new ChangeLog(ledger, catalogs, node.settings());
+        ledger.beforeDropping(this::keepUpTo);
     }
 
     public void turn() {
+        if (log.reached() < ledger.certified().stamp() - GATHERED_MICROS) {
+            catchUp();
+        }
+    }
+
+    private void keepUpTo(long height) {
+        if (log.reachedHeight() < height) {
+            catchUp();
+        }
+    }
+
+    private void catchUp() {
         // After a long replay the window may start above the certified height.
         if (own.serving().getAsBoolean()
                 && ledger.oldest().height() <= ledger.certified().height()) {
@@ -50,45 +66,82 @@ public final class ExportServer {
     }
 
     public void receive(int from, AskExport ask) {
-        turn();
-        boolean able = jobs < MOST_JOBS && own.serving().getAsBoolean() && inTouch.getAsBoolean();
-        Catalog code = able ? catalogs.current() : null;
-        TableType table = code == null ? null : Extract.tableOf(code, ask.service(), ask.table());
+        catchUp();
+        Catalog code = log.code();
+        TableLog table = log.askFor(ask.service(), ask.table());
+        Page page = ask.page();
         if (code == null
-                || table == null
+                || log.reached() < ask.frame()
+                || !own.serving().getAsBoolean()
+                || !inTouch.getAsBoolean()
                 || ledger.oldest().height() > ledger.certified().height()) {
-            node.send(from, Exported.of(ask.id(), Exported.Outcome.NOT_NOW));
+            decline(from, ask, Exported.Outcome.NOT_NOW);
+        } else if (table == null) {
+            decline(from, ask, ask.byTenure() ? Exported.Outcome.ABSENT : Exported.Outcome.NOT_NOW);
+        } else if (page != null) {
+            giveRows(from, ask, page);
+        } else if (table.since() > ask.frame() && !ask.byTenure()) {
+            decline(from, ask, Exported.Outcome.TOO_OLD);
+        } else {
+            giveChanges(from, ask, table, code);
+        }
+    }
+
+    /** The code of that frame says whether the table was there, where its rows lay, and how they looked. */
+    private void giveRows(int to, AskExport ask, Page page) {
+        AppliedBlock block = own.at(ask.frame());
+        if (block == null) {
+            decline(to, ask, Exported.Outcome.TOO_OLD);
             return;
         }
-        Extract extract = new Extract(ask, code, table, node.group(), node.limits());
-        Page page = ask.page();
-        AppliedBlock block = page == null ? null : own.at(ask.frame());
-        if (page != null && block != null) {
-            Snapshot state = block.state();
-            answer(from, () -> extract.rows(state, page));
-        } else if (page == null && log.reachesBackTo(ask.frame())) {
-            answer(from, changes(extract, ask.frame()));
+        Snapshot state = block.state();
+        byte[] deployment = state.get(Deployment.key());
+        Catalog code = log.codeOf(deployment);
+        TableType table = code == null ? null : Extract.tableOf(code, ask.service(), ask.table());
+        if (code == null) {
+            decline(to, ask, catalogs.lacksJarOf(deployment) ? Exported.Outcome.TOO_OLD : Exported.Outcome.NOT_NOW);
+        } else if (table == null) {
+            decline(to, ask, Exported.Outcome.ELSEWHERE);
         } else {
-            boolean tooOld = ask.frame() < ledger.oldest().stamp() || page == null;
-            node.send(from, Exported.of(ask.id(), tooOld ? Exported.Outcome.TOO_OLD : Exported.Outcome.NOT_NOW));
+            Extract extract = new Extract(ask, code, table, node.group(), node.limits());
+            answer(to, ask, () -> extract.rows(state, page));
         }
     }
 
-    private Worker.Job<Exported> changes(Extract extract, long frame) {
-        List<ChangeLog.Block> blocks = new ArrayList<>();
+    private void giveChanges(int to, AskExport ask, TableLog table, Catalog code) {
+        long from = Math.max(ask.frame(), table.since());
+        SortedMap<Long, byte[]> blocks = new TreeMap<>();
         long bytes = 0;
-        for (ChangeLog.Block block : log.after(frame)) {
-            if (bytes >= SEARCHED_BYTES) {
-                return () -> extract.changes(blocks, block.stamp() - 1, true);
+        long end = log.reached();
+        for (Map.Entry<Long, byte[]> block : table.after(from).entrySet()) {
+            if (bytes >= Extract.CHANGES_BYTES) {
+                end = block.getKey() - 1;
+                break;
             }
-            blocks.add(block);
-            bytes += block.bytes();
+            blocks.put(block.getKey(), block.getValue());
+            bytes += block.getValue().length;
         }
-        long upTo = Math.max(frame, ledger.certified().stamp());
-        return () -> extract.changes(blocks, upTo, false);
+        long upTo = end;
+        boolean more = upTo < log.reached();
+        var custody = new Exported.Custody(table.since(), table.tenures(from, log.reached()));
+        TableType type = Objects.requireNonNull(Extract.tableOf(code, ask.service(), ask.table()));
+        Extract extract = new Extract(ask, code, type, node.group(), node.limits());
+        if (blocks.isEmpty()) {
+            node.send(to, extract.changes(blocks, upTo, more, custody));
+        } else {
+            answer(to, ask, () -> extract.changes(blocks, upTo, more, custody));
+        }
     }
 
-    private void answer(int to, Worker.Job<Exported> job) {
+    private void decline(int to, AskExport ask, Exported.Outcome outcome) {
+        node.send(to, Exported.of(ask.id(), outcome));
+    }
+
+    private void answer(int to, AskExport ask, Worker.Job<Exported> job) {
+        if (jobs >= MOST_JOBS) {
+            decline(to, ask, Exported.Outcome.NOT_NOW);
+            return;
+        }
         jobs++;
         node.host().fillWorker().submit(job, part -> {
             jobs--;

@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param upTo for changes, the stamp through which these are all
  * @param next for rows, the page after these, or null if they are the table's last
+ * @param custody for changes, what they are all of. Release 0.2.0 neither writes nor reads this
  */
 public record Exported(
         long id,
         Outcome outcome,
         long upTo,
         List<Line> lines,
-        @Nullable Page next) implements LinkMessage {
+        @Nullable Page next,
+        @Nullable Custody custody) implements LinkMessage {
     private static final Outcome[] OUTCOMES = Outcome.values();
 
     /** How it went. */
@@ -32,18 +34,32 @@ public record Exported(
         TOO_OLD,
         NOT_NOW,
         /** A row cannot be given. The only line is the reason, as plain text. */
-        LACKING
+        LACKING,
+        /** The group has no such table. Release 0.2.0 is told {@link #NOT_NOW}. */
+        ABSENT
     }
+
+    /** @param since the replica knows nothing of the table before this stamp, so its group may have held more */
+    record Custody(long since, List<Tenure> tenures) {}
 
     /** A row or a change, as a JSON object. */
     public record Line(long stamp, String json) {}
 
     static Exported of(long id, Outcome outcome) {
-        return new Exported(id, outcome, 0, List.of(), null);
+        return new Exported(id, outcome, 0, List.of(), null, null);
     }
 
     static Exported lacking(long id, String reason) {
-        return new Exported(id, Outcome.LACKING, 0, List.of(new Line(0, reason)), null);
+        return new Exported(id, Outcome.LACKING, 0, List.of(new Line(0, reason)), null, null);
+    }
+
+    /** The stamp before which the replica knows nothing. */
+    long since() {
+        return outcome == Outcome.TOO_OLD ? Long.MAX_VALUE : custody == null ? Long.MIN_VALUE : custody.since();
+    }
+
+    List<Tenure> tenures() {
+        return custody == null ? List.of() : custody.tenures();
     }
 
     public static Exported read(Decoder in) {
@@ -52,7 +68,8 @@ public record Exported(
                 in.oneOf(OUTCOMES),
                 in.i64(),
                 in.list(line -> new Line(line.i64(), line.string())),
-                in.bool() ? Page.read(in) : null);
+                in.bool() ? Page.read(in) : null,
+                in.remaining() > 0 ? new Custody(in.i64(), in.list(Tenure::read)) : null);
     }
 
     @Override
@@ -69,6 +86,9 @@ public record Exported(
         out.bool(next != null);
         if (next != null) {
             next.write(out);
+        }
+        if (custody != null) {
+            out.i64(custody.since()).list(custody.tenures(), Tenure::write);
         }
     }
 }

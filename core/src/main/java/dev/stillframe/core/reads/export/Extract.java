@@ -5,9 +5,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalog;
-import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Shard;
-import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.run.Arguments;
@@ -19,10 +17,10 @@ import dev.stillframe.core.runtime.call.Refusal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,24 +28,24 @@ import org.jspecify.annotations.Nullable;
 final class Extract {
     private static final int PAGE_ROWS = 10_000;
     private static final int PAGE_BYTES = 512 << 10;
-    private static final int CHANGES_BYTES = 128 << 10;
+    static final int CHANGES_BYTES = 128 << 10;
 
     /** A block is never split, and JSON can be any number of times longer than its row. A block past this is refused. */
     private static final long MOST_BYTES = 16 << 20;
 
     private final AskExport ask;
-    private final Catalog code;
+    private final List<Shard> shards;
+    private final long generation;
     private final TableType table;
     private final int group;
     private final Limits limits;
     private final List<Exported.Line> lines = new ArrayList<>();
     private long bytes;
-    private byte @Nullable [] lastDeployment;
-    private @Nullable List<Shard> lastShards;
 
     Extract(AskExport ask, Catalog code, TableType table, int group, Limits limits) {
         this.ask = ask;
-        this.code = code;
+        this.shards = Objects.requireNonNull(code.service(ask.service()));
+        this.generation = code.homes().generationOf(ask.service());
         this.table = table;
         this.group = group;
         this.limits = limits;
@@ -63,10 +61,8 @@ final class Extract {
                         .orElse(null);
     }
 
+    /** The code must be that state's. */
     Exported rows(Snapshot state, Page page) {
-        byte[] deployment = state.get(Deployment.key());
-        List<Shard> shards = shardsBy(deployment);
-        long generation = Deployment.of(deployment).homes().generationOf(ask.service());
         if (page.shard() >= shards.size() || shards.get(page.shard()).group() != group) {
             return Exported.of(ask.id(), Exported.Outcome.ELSEWHERE);
         }
@@ -79,8 +75,9 @@ final class Extract {
         List<Entry> rows = state.scan(from, StateKeys.after(prefix), PAGE_ROWS, PAGE_BYTES, false);
         int taken = 0;
         for (; taken < rows.size() && bytes < MOST_BYTES / 8; taken++) {
+            Entry row = rows.get(taken);
             String lacking =
-                    add(0, shard, rows.get(taken).key(), rows.get(taken).value());
+                    add(0, shard.index(), Arrays.copyOfRange(row.key(), prefix.length, row.key().length), row.value());
             if (lacking != null) {
                 return Exported.lacking(ask.id(), lacking);
             }
@@ -90,68 +87,43 @@ final class Extract {
             byte[] last = rows.get(taken - 1).key();
             next = new Page(generation, page.shard(), Arrays.copyOfRange(last, prefix.length, last.length + 1));
         }
-        return new Exported(ask.id(), Exported.Outcome.ALL, 0, lines, next);
+        return new Exported(ask.id(), Exported.Outcome.ALL, 0, lines, next, null);
     }
 
-    /** {@code upTo} is the stamp through which the blocks are all, and {@code more} whether later ones are at hand. */
-    Exported changes(List<ChangeLog.Block> blocks, long upTo, boolean more) {
-        for (ChangeLog.Block block : blocks) {
+    /**
+     * @param blocks as a {@link TableLog} keeps them, by stamp
+     * @param upTo the stamp through which the blocks are all
+     * @param more whether later ones are at hand
+     */
+    Exported changes(SortedMap<Long, byte[]> blocks, long upTo, boolean more, Exported.Custody custody) {
+        for (Map.Entry<Long, byte[]> block : blocks.entrySet()) {
             if (bytes >= CHANGES_BYTES) {
-                return new Exported(ask.id(), Exported.Outcome.SOME, block.stamp() - 1, lines, null);
+                return new Exported(ask.id(), Exported.Outcome.SOME, block.getKey() - 1, lines, null, custody);
             }
-            Map<Long, Shard> held = heldAround(block);
-            for (Changes.Cursor row = block.changes().cursor(); !held.isEmpty() && row.next(); ) {
-                byte[] key = row.key();
-                Shard shard = held.get(StateKeys.tableOf(key));
+            for (Decoder rows = new Decoder(block.getValue()); rows.remaining() > 0; ) {
                 String lacking =
-                        shard == null ? null : add(block.stamp(), shard, key, row.isDelete() ? null : row.value());
+                        add(block.getKey(), (int) rows.varint(), rows.bytes(), rows.bool() ? rows.bytes() : null);
                 if (lacking != null) {
                     return Exported.lacking(ask.id(), lacking);
                 }
             }
         }
-        return new Exported(ask.id(), more ? Exported.Outcome.SOME : Exported.Outcome.ALL, upTo, lines, null);
-    }
-
-    /** This group's shards, by the prefixes of their tables. What it copies in before, and clears away after, is no change. */
-    private Map<Long, Shard> heldAround(ChangeLog.Block block) {
-        Map<Long, Shard> held = new HashMap<>();
-        for (Shard shard : shardsBy(block.before())) {
-            if (shard.group() == group) {
-                held.put(shard.prefixOf(table), shard);
-            }
-        }
-        for (Shard shard : shardsBy(block.after())) {
-            if (shard.group() == group) {
-                held.put(shard.prefixOf(table), shard);
-            }
-        }
-        return held;
-    }
-
-    private List<Shard> shardsBy(byte @Nullable [] deployment) {
-        if (lastShards == null || !Arrays.equals(deployment, lastDeployment)) {
-            lastDeployment = deployment;
-            Catalog placed =
-                    new Catalog(code.placements(), Deployment.of(deployment).homes());
-            lastShards = Objects.requireNonNull(placed.service(ask.service()));
-        }
-        return lastShards;
+        return new Exported(ask.id(), more ? Exported.Outcome.SOME : Exported.Outcome.ALL, upTo, lines, null, custody);
     }
 
     /** Returns why the row cannot be given, or null once it is added. */
-    private @Nullable String add(long stamp, Shard shard, byte[] key, byte @Nullable [] value) {
+    private @Nullable String add(long stamp, int shardNumber, byte[] key, byte @Nullable [] value) {
         if (bytes >= MOST_BYTES) {
             return "one block changed more of " + table + " than fits in " + (MOST_BYTES >> 20) + " MiB of JSON";
         }
-        Decoder ownKey = new Decoder(key, Long.BYTES, key.length - Long.BYTES);
+        String shard = table.service().isSharded() ? Shard.nameOf(ask.service(), shardNumber) : ask.service();
         String keyJson =
-                json(shard, () -> table.key().asValue().toJsonWithin(table.key().read(ownKey), MOST_BYTES));
+                json(() -> table.key().asValue().toJsonWithin(table.key().read(new Decoder(key)), MOST_BYTES));
         String valueJson = value == null
                 ? null
-                : json(shard, () -> table.value().toJsonWithin(table.value().fromBytes(value), MOST_BYTES));
+                : json(() -> table.value().toJsonWithin(table.value().fromBytes(value), MOST_BYTES));
         if (keyJson == null || (value != null && valueJson == null)) {
-            return "a row of " + table + " in " + shard.name()
+            return "a row of " + table + " in " + shard
                     + (keyJson == null ? "" : ", with the key " + keyJson + ",") + " cannot be decoded, or is over "
                     + (MOST_BYTES >> 20) + " MiB as JSON";
         }
@@ -159,7 +131,7 @@ final class Extract {
             if (stamp > 0) {
                 out.writeStringField("stamp", Long.toString(stamp));
             }
-            out.writeStringField("shard", shard.name());
+            out.writeStringField("shard", shard);
             out.writeFieldName("key");
             out.writeRawValue(keyJson);
             if (valueJson != null) {
@@ -175,9 +147,9 @@ final class Extract {
     }
 
     /** Null if it is too long, or its constructor refuses it. */
-    private @Nullable String json(Shard shard, Supplier<byte @Nullable []> conversion) {
+    private @Nullable String json(Supplier<byte @Nullable []> conversion) {
         try {
-            byte[] json = Arguments.convert(shard, limits, Code.SERVICE_ERROR, conversion);
+            byte[] json = Arguments.convert(shards.getFirst(), limits, Code.SERVICE_ERROR, conversion);
             return json == null ? null : new String(json, StandardCharsets.UTF_8);
         } catch (Refusal _) {
             return null;

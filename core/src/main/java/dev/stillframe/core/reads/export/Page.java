@@ -21,12 +21,17 @@ record Page(long generation, int shard, byte[] from) {
         return new Page(in.varint() - 1, in.below(Integer.MAX_VALUE), in.bytes());
     }
 
-    /** The page that a client names, where no text means the first. */
-    static Page parse(@Nullable String text) throws Refusal {
+    /** A page as a client names it, with the token of the one before, so that it is never read at an earlier frame. */
+    record Named(Page page, @Nullable String earlierToken) {}
+
+    /** No text means the first. */
+    static Named parse(@Nullable String text) throws Refusal {
+        if (text == null) {
+            return new Named(FIRST, null);
+        }
         try {
-            return text == null
-                    ? FIRST
-                    : read(new Decoder(Base64.getUrlDecoder().decode(text)));
+            Decoder in = new Decoder(Base64.getUrlDecoder().decode(text));
+            return new Named(read(in), in.remaining() > 0 ? in.string() : null);
         } catch (IllegalArgumentException | MalformedException _) {
             throw new Refusal(Code.BAD_REQUEST, "this is not a page: send back the \"next\" of an answer, unchanged");
         }
@@ -36,9 +41,9 @@ record Page(long generation, int shard, byte[] from) {
         return out.varint(generation + 1).varint(shard).bytes(from);
     }
 
-    String text() {
+    String text(String earlierToken) {
         return Base64.getUrlEncoder()
                 .withoutPadding()
-                .encodeToString(write(new Encoder()).toBytes());
+                .encodeToString(write(new Encoder()).string(earlierToken).toBytes());
     }
 }

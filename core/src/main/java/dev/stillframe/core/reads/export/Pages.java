@@ -2,7 +2,6 @@ package dev.stillframe.core.reads.export;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -13,13 +12,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Makes a client's answer of every group's part. */
+/** Makes a client's answer of the groups' parts. */
 final class Pages {
     private Pages() {}
 
-    /** The changes up to the stamp that every group has reached, in the order of their stamps. */
-    static Response ofChanges(List<Exported> parts, Tokens tokens) {
-        long upTo = parts.stream().mapToLong(Exported::upTo).min().orElseThrow();
+    /** The changes up to a stamp, in the order of their stamps. */
+    static Response ofChanges(List<Exported> parts, long upTo, Tokens tokens) {
         boolean more = parts.stream().anyMatch(part -> part.outcome() == Exported.Outcome.SOME);
         List<Exported.Line> lines = parts.stream()
                 .flatMap(part -> part.lines().stream())
@@ -29,22 +27,14 @@ final class Pages {
         return answer("changes", lines, upTo, tokens, out -> out.writeBooleanField("more", more));
     }
 
-    /** While a shard is handed over, two groups have the same rows of it. */
-    static Response ofRows(List<Exported> parts, long frame, Tokens tokens) {
-        Exported holder = parts.stream()
-                .filter(part -> part.outcome() == Exported.Outcome.ALL)
-                .findFirst()
-                .orElse(null);
-        if (holder == null) {
-            return new Failure(Code.BAD_TOKEN, "the service has been resharded since the first page: begin again");
-        }
+    static Response ofRows(Exported holder, long frame, Tokens tokens) {
         Page next = holder.next();
         return answer(
                 "rows",
                 holder.lines(),
                 frame,
                 tokens,
-                out -> out.writeStringField("next", next == null ? null : next.text()));
+                out -> out.writeStringField("next", next == null ? null : next.text(tokens.issue(frame))));
     }
 
     /** An answer that left a row out would make the follower's copy wrong. */
@@ -55,11 +45,30 @@ final class Pages {
                 : new Failure(Code.SERVICE_ERROR, reason + ": rewrite or delete it");
     }
 
-    static Failure tooOld(AskExport ask, int group, Limits limits) {
-        String lacks = ask.page() == null
-                ? " no longer keeps the changes since this token"
-                : " no longer has this token's frame (" + limits.describe(Limit.SNAPSHOT_WINDOW_MS) + ")";
-        return new Failure(Code.BAD_TOKEN, Topology.groupName(group) + lacks + ": begin again with the table's rows");
+    static Failure notFound(AskExport ask) {
+        return new Failure(
+                Code.NOT_FOUND,
+                "no service named " + ask.service() + " with a table named " + ask.table() + " is deployed");
+    }
+
+    static Failure deployedAnew() {
+        return new Failure(
+                Code.BAD_TOKEN, "the table has been deployed anew since this token: begin again with its rows");
+    }
+
+    /** No replica can give what is asked. {@code forgotten} is whether one said that its past does not reach so far. */
+    static Failure beginAgain(AskExport ask, boolean forgotten, Limits limits) {
+        String reason;
+        if (ask.page() == null) {
+            reason = forgotten
+                    ? "the cluster no longer keeps the changes since this token, or the table has been deployed anew since"
+                    : "a group that had a part of the table since this token is gone, or no longer has the table";
+        } else {
+            reason = forgotten
+                    ? "the cluster no longer has this token's frame (" + limits.describe(Limit.SNAPSHOT_WINDOW_MS) + ")"
+                    : "the service has been resharded since the first page, or its table or its group is gone";
+        }
+        return new Failure(Code.BAD_TOKEN, reason + ": begin again with the table's rows");
     }
 
     private static Answer answer(String field, List<Exported.Line> lines, long frame, Tokens tokens, Json.Writer rest) {

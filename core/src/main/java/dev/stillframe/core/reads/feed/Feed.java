@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class Feed {
     private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
 
-    /** How long a group may trail the others, or be silent under load, before another replica is tried. */
+    /** How long a source may trail its group's seal, or be silent under load, before another replica is tried. */
     private static final long PATIENCE_MICROS = 40_000;
 
     /** An idle group still seals four times a second. */
@@ -39,6 +39,13 @@ final class Feed {
     final GroupRows rows;
     final Filler filler;
 
+    /** Null unless this node is the group's relay. */
+    @Nullable
+    Outlet outlet;
+
+    /** Whether it has its place among the feeds that have blocks to apply. */
+    boolean queued;
+
     private final Node node;
     private final Sources sources;
     private final ArrayDeque<Blocks.Block> unapplied = new ArrayDeque<>();
@@ -50,6 +57,7 @@ final class Feed {
 
     private @Nullable Header applied;
     private byte[] digest = {};
+    private int relayedReplica = Topology.NO_NODE;
     private long heardAt;
     private long usualGapMicros = IDLE_PATIENCE_MICROS;
     private long trailingSince = NEVER;
@@ -69,8 +77,17 @@ final class Feed {
         sources.tell(new Subscribe(Subscribe.Kind.START, Subscribe.NO_HEIGHT));
     }
 
-    int source() {
-        return sources.source();
+    /** The replica that is likeliest to have what has been received. */
+    int replica() {
+        if (sources.isReplica(sources.source())) {
+            return sources.source();
+        }
+        return sources.isReplica(relayedReplica) ? relayedReplica : sources.homeReplica();
+    }
+
+    @Nullable
+    Header received() {
+        return received;
     }
 
     @Nullable
@@ -87,6 +104,10 @@ final class Feed {
         return node.now() - heardAt;
     }
 
+    boolean isSilent() {
+        return silentMicros() > IDLE_PATIENCE_MICROS;
+    }
+
     long unappliedBytes() {
         return unappliedBytes;
     }
@@ -97,6 +118,15 @@ final class Feed {
         }
         filler.reset();
         rows.stop();
+    }
+
+    void receive(int relay, RelayedBlocks message) {
+        if (message.isRefusal()) {
+            linkDown(relay);
+        } else {
+            relayedReplica = message.replica();
+            receive(relay, message.blocks());
+        }
     }
 
     void receive(int from, Blocks message) {
@@ -147,7 +177,7 @@ final class Feed {
     }
 
     void linkDown(int peer) {
-        sourceDown |= peer == source();
+        sourceDown |= peer == sources.source();
     }
 
     /**
@@ -177,12 +207,13 @@ final class Feed {
         return Math.min(Math.min(renewAt, overdue ? NEVER : overdueAt), sources.turn(overdue, height()));
     }
 
-    private long height() {
+    long height() {
         return received == null ? Subscribe.NO_HEIGHT : received.height();
     }
 
     private void renew() {
-        renewAt = node.now() + RENEW_MICROS;
+        // All feeds renew together, and so in few batches.
+        renewAt = (Math.floorDiv(node.now(), RENEW_MICROS) + 1) * RENEW_MICROS;
         bytesSinceRenewal = 0;
         sources.tell(new Subscribe(Subscribe.Kind.RENEW, applied == null ? Subscribe.NO_HEIGHT : applied.height()));
     }
@@ -202,6 +233,9 @@ final class Feed {
             digest = header.digest();
             unapplied.add(block);
             unappliedBytes += block.bytes();
+            if (outlet != null) {
+                outlet.add(block);
+            }
         } else {
             node.counters().increment(Counter.FEED_REJECTIONS);
             if (stuckSince == NEVER) {
@@ -238,5 +272,8 @@ final class Feed {
         unappliedBytes = 0;
         rows.startAt(base.height(), base.stamp());
         filler.reset();
+        if (outlet != null) {
+            outlet.restart();
+        }
     }
 }

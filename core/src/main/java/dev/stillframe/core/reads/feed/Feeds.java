@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,11 +27,20 @@ public final class Feeds {
     private static final long PLAN_MICROS = 500_000;
     private static final long WATCH_MICROS = 10_000;
 
-    /** What one turn applies, so that a bulk load cannot hold up consensus. It takes about 3 ms. */
+    /** What one turn of a voter applies, so that a bulk load cannot hold up consensus. It takes about 3 ms. */
     private static final long TURN_BYTES = 256 << 10;
+    /** With no vote, the feed comes first. The limit only lets the node be heard from while it catches up. */
+    private static final long VOTELESS_TURN_BYTES = 8 * TURN_BYTES;
+    /** Where there are readers, another node follows no more groups than this: each is work for that group's followers too. */
+    private static final int MOST_FOR_A_STAND_IN = 2;
+
+    /** Between the steps of building a hash index on a voter, so that they take about a quarter of its thread. */
+    private static final long HASH_PAUSE_MICROS = 4_000;
 
     /** Enough to keep the threads that check them busy. */
     private static final int MOST_PIECES = 8;
+
+    private static final long LONG_FILL_BYTES = 1 << 20;
 
     /** How long a group that is down keeps a new reader from being ready, and how long anything may. */
     private static final long SILENT_MICROS = 2_000_000;
@@ -40,6 +50,7 @@ public final class Feeds {
     private final Node node;
     private final Store store;
     private final Frames frames;
+    private final FeedRelay relay;
     private final @Nullable Feed[] byGroup;
     private final @Nullable Interest[] interests;
     private final List<Feed> followed = new ArrayList<>();
@@ -48,7 +59,7 @@ public final class Feeds {
     private long plannedAt;
     private long planAt;
     private long watchAt;
-    private long newestStamp;
+    private long hashAt;
     private long missingBytes;
     private boolean beingRead;
     private boolean warm;
@@ -57,6 +68,7 @@ public final class Feeds {
         this.node = node;
         this.store = store;
         this.frames = frames;
+        this.relay = new FeedRelay(node);
         this.byGroup = new Feed[node.settings().groupRoom()];
         this.interests = new Interest[byGroup.length];
         this.startedAt = node.now();
@@ -72,10 +84,25 @@ public final class Feeds {
         Feed feed = feedOf(from);
         if (feed != null) {
             feed.receive(from, blocks);
-            newestStamp = Math.max(newestStamp, feed.stamp());
-            if (!unapplied.contains(feed)) {
-                unapplied.add(feed);
-            }
+            queue(feed);
+        }
+    }
+
+    public void receive(int from, RelayedBlocks relayed) {
+        Feed feed = feedOfGroup(relayed.group());
+        if (feed != null) {
+            feed.receive(from, relayed);
+            watchAt = relayed.isRefusal() ? node.now() : watchAt;
+            queue(feed);
+        }
+    }
+
+    public void receive(int from, RelaySubscribe message) {
+        Feed feed = feedOfGroup(message.group());
+        if (feed != null && feed.outlet != null) {
+            feed.outlet.receive(from, message.subscribe());
+        } else if (message.subscribe().kind() != Subscribe.Kind.STOP) {
+            node.send(from, RelayedBlocks.refusal(message.group()));
         }
     }
 
@@ -95,15 +122,15 @@ public final class Feeds {
     }
 
     public void linkDown(int peer) {
-        Feed feed = feedOf(peer);
-        if (feed != null) {
-            feed.linkDown(peer);
+        if (feedOf(peer) != null || node.topology().isReader(peer)) {
+            followed.forEach(feed -> feed.linkDown(peer));
             watchAt = node.now();
         }
     }
 
     public void turn() {
         boolean heard = !unapplied.isEmpty();
+        relay.turn();
         apply();
         // A node that follows nothing is not woken for this. Its fetches wake it.
         boolean dormant = followed.isEmpty() && !node.settings().isReader();
@@ -122,11 +149,16 @@ public final class Feeds {
         if (missingBytes > 0) {
             fill();
         }
+        if (node.timers().isDue(hashAt) && store.hashIndexes().step()) {
+            hashAt = node.now() + (node.settings().hasGroup() ? HASH_PAUSE_MICROS : 0);
+            node.timers().wakeAt(hashAt);
+        }
     }
 
     public void gauges(ObjLongConsumer<String> gauge) {
         gauge.accept("store_bytes", store.usedBytes());
         gauge.accept("store_capacity_bytes", store.capacityBytes());
+        gauge.accept("store_hash_bytes", store.hashIndexes().sizeBytes());
         gauge.accept("store_hot_bytes", store.hotBytes());
         gauge.accept("store_version_bytes", store.versionBytes());
         gauge.accept("store_heap_bytes", store.heapBytes());
@@ -138,12 +170,13 @@ public final class Feeds {
         gauge.accept("store_whole_tables", whole);
         gauge.accept("store_other_tables", tables.size() - whole);
         gauge.accept("feed_groups", followed.size());
+        gauge.accept("feed_relayed", relay.subscriptions());
         gauge.accept(
                 "feed_unapplied_bytes",
                 followed.stream().mapToLong(Feed::unappliedBytes).sum());
         long oldest = followed.stream()
-                .mapToLong(Feed::stamp)
-                .filter(stamp -> stamp > 0)
+                .flatMap(feed -> Stream.ofNullable(feed.applied()))
+                .mapToLong(Header::stamp)
                 .min()
                 .orElse(Long.MAX_VALUE);
         gauge.accept("feed_lag_ms", Math.max(0, node.clock().now() - oldest) / 1000);
@@ -167,18 +200,31 @@ public final class Feeds {
         return node.topology().isVoter(peer) ? byGroup[node.topology().groupOf(peer)] : null;
     }
 
+    private @Nullable Feed feedOfGroup(int group) {
+        return node.topology().hasGroup(group) ? byGroup[group] : null;
+    }
+
+    private void queue(Feed feed) {
+        if (!feed.queued) {
+            feed.queued = true;
+            unapplied.add(feed);
+        }
+    }
+
     /** Groups take turns, so that one which is being loaded delays no other. */
     private void apply() {
         long bytes = 0;
-        while (!unapplied.isEmpty() && bytes < TURN_BYTES) {
+        long mostBytes = node.settings().hasGroup() ? TURN_BYTES : VOTELESS_TURN_BYTES;
+        while (!unapplied.isEmpty() && bytes < mostBytes) {
             Feed feed = unapplied.removeFirst();
             long blockBytes = feed.applyNext();
             bytes += blockBytes;
             if (blockBytes > 0) {
                 interestIn(feed.group).applied(blockBytes);
             }
+            feed.queued = false;
             if (feed.unappliedBytes() > 0) {
-                unapplied.add(feed);
+                queue(feed);
             }
             Header applied = feed.applied();
             if (applied != null) {
@@ -194,7 +240,9 @@ public final class Feeds {
         watchAt = Long.MAX_VALUE;
         for (Feed feed : followed) {
             if (node.topology().hasGroup(feed.group)) {
-                watchAt = Math.min(watchAt, Math.min(feed.watch(beingRead ? newestStamp : 0), feed.filler.watch()));
+                // Seals come by another way, and so tell a late source from a late group, where no other would help.
+                long wanted = beingRead ? frames.sealOf(feed.group) : 0;
+                watchAt = Math.min(watchAt, Math.min(feed.watch(wanted), feed.filler.watch()));
             }
         }
         watchAt = Math.max(watchAt, node.now() + WATCH_MICROS);
@@ -227,6 +275,7 @@ public final class Feeds {
         plannedAt = node.now();
         planAt = node.now() + PLAN_MICROS;
         beingRead = false;
+        store.hashIndexes().review();
         List<Holding> tables = new ArrayList<>();
         List.copyOf(followed).stream()
                 .filter(feed -> !node.topology().hasGroup(feed.group))
@@ -248,6 +297,7 @@ public final class Feeds {
             }
         }
         checkWarm();
+        followed.forEach(feed -> relay.review(feed, !warm && missingBytes > LONG_FILL_BYTES));
         if (!followed.isEmpty()) {
             node.timers().wakeAt(planAt);
         }
@@ -266,8 +316,10 @@ public final class Feeds {
         if (feed == null && asked) {
             reads = rows.tables().stream().mapToLong(Table::takeReads).sum();
         }
+        boolean room =
+                node.topology().readers().isEmpty() || followed.size() - (feed == null ? 0 : 1) < MOST_FOR_A_STAND_IN;
         boolean follows = node.settings().isReader()
-                || ((asked || feed != null) && interestIn(group).follows(reads, node.now()));
+                || (room && (asked || feed != null) && interestIn(group).follows(reads, node.now()));
         if (feed == null && follows) {
             follow(group);
         } else if (feed != null && !follows) {
@@ -286,6 +338,7 @@ public final class Feeds {
 
     private void unfollow(Feed feed) {
         frames.unfollowed(feed.group);
+        relay.close(feed);
         feed.stop();
         byGroup[feed.group] = null;
         followed.remove(feed);

@@ -62,11 +62,12 @@ final class Filler {
     private final ArrayDeque<Holding> wanted = new ArrayDeque<>();
     private @Nullable Job job;
     private boolean listed;
+    private boolean listAwaited;
     private boolean planned;
     private long listAt;
     private long askAt;
 
-    /** How many replicas beyond the feed's source the next piece is asked of. It rises when one sends false rows. */
+    /** How many replicas beyond the feed's own it asks. It rises when one is silent, or sends false rows. */
     private int detour;
 
     Filler(Node node, Store store, Feed feed) {
@@ -130,10 +131,13 @@ final class Filler {
     long watch() {
         if (feed.applied() != null && node.now() >= listAt) {
             listAt = node.now() + PATIENCE_MICROS / 4;
-            node.send(feed.source(), new AskTables());
+            detour += listAwaited ? 1 : 0;
+            listAwaited = true;
+            node.send(replica(), new AskTables());
         }
         if (job != null && !job.answered && node.now() >= job.until) {
             job = null;
+            detour++;
         }
         return Math.min(
                 feed.applied() == null ? Long.MAX_VALUE : listAt,
@@ -153,15 +157,15 @@ final class Filler {
         byte[] from = Objects.requireNonNull(holding.table.unfilledFrom());
         job = new Job(node.host().random().nextLong(), holding, header, from, node.now() + PATIENCE_MICROS);
         int bytes = Math.clamp(store.capacityBytes() / PIECES_IN_STORE, LEAST_PIECE_BYTES, AskPiece.MOST_BYTES);
-        List<Integer> nodes = node.topology().votersOf(feed.group);
         node.send(
-                nodes.get(Math.floorMod(nodes.indexOf(feed.source()) + detour, nodes.size())),
+                replica(),
                 new AskPiece(job.id, header.height(), from, holding.table.end(), bytes, store.mostValueBytes()));
         node.timers().wakeAt(job.until);
     }
 
     void receive(TableSizes sizes) {
         listed = true;
+        listAwaited = false;
         listAt = node.now() + LIST_MICROS;
         holdings.values().forEach(holding -> holding.listedBytes = 0);
         for (TableSizes.Size size : sizes.tables()) {
@@ -227,6 +231,11 @@ final class Filler {
                 wanted.remove(asked.holding);
             }
         }
+    }
+
+    private int replica() {
+        List<Integer> nodes = node.topology().votersOf(feed.group);
+        return nodes.get(Math.floorMod(nodes.indexOf(feed.replica()) + detour, nodes.size()));
     }
 
     private void pause() {

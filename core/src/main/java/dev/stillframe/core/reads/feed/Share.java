@@ -16,6 +16,12 @@ final class Share {
     /** It also stays until it is over the room by this part of it, since the room and the sizes waver. */
     private static final int HELD_SLACK = 16;
 
+    /** A table that is held stays while it has this much of the reads for each byte of one that has no room. */
+    private static final double HELD_PART = 0.75;
+
+    /** A table that takes less than this part of the room is not worth many hot rows. */
+    private static final int SMALL_PART = 64;
+
     /** About how many bytes can be copied for the cost of fetching one row. */
     private static final double BYTES_PER_FETCH = 512;
 
@@ -28,6 +34,7 @@ final class Share {
         List<Holding> chosen = new ArrayList<>();
         long left = roomBytes;
         boolean takesUnread = reader;
+        double bar = 0;
         for (Holding table : ranked) {
             boolean read = table.recentReads() >= 1;
             boolean pays = table.isBegun() || table.recentReads() * BYTES_PER_FETCH >= table.bytes();
@@ -42,13 +49,27 @@ final class Share {
                 chosen.add(table);
             } else if (read) {
                 takesUnread = false;
+                bar = table.table.isScanned() || table.isResting(now) ? bar : Math.max(bar, readsPerByte(table));
             }
         }
+        double hotReadsPerByte = bar;
+        chosen.removeIf(table -> yieldsToHotRows(table, hotReadsPerByte, roomBytes));
         return chosen;
     }
 
+    /** The hot rows of a table that has no room are read at least as often as its others, and so put the bytes to more use. */
+    private static boolean yieldsToHotRows(Holding table, double hotReadsPerByte, long roomBytes) {
+        return !table.table.isScanned()
+                && table.bytes() > Math.max(roomBytes / SMALL_PART, Table.EMPTY_BYTES)
+                && table.table.id() != Table.DEPLOYMENT
+                && readsPerByte(table) < hotReadsPerByte * (table.isBegun() ? HELD_PART : 1);
+    }
+
     private static double worth(Holding table) {
-        double reads = table.recentReads() >= 1 ? table.recentReads() : 0;
-        return reads / table.bytes() * (table.isBegun() ? HELD_BONUS : 1);
+        return readsPerByte(table) * (table.isBegun() ? HELD_BONUS : 1);
+    }
+
+    private static double readsPerByte(Holding table) {
+        return table.recentReads() >= 1 ? table.recentReads() / table.bytes() : 0;
     }
 }

@@ -3,12 +3,13 @@ package dev.stillframe.core.reads.feed;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Which replica of one group this node hears. It never leaves a source on suspicion. It subscribes to a rival as well, and
- * moves there only if that one stays ahead, since a stall is more often the whole group's. Readers share a home replica in each group, so that few followers wake for them, and
- * that one is tried again from time to time.
+ * Whom this node hears one group from: a replica, or a {@link FeedRelay}. It never leaves a source on suspicion. It subscribes to a rival as well, and
+ * moves there only if that one stays ahead, since a stall is more often the whole group's. Its home is the relay, or else a replica that readers
+ * share, so that few followers wake for them. That one is tried again from time to time.
  */
 final class Sources {
     private static final int NONE = Topology.NO_NODE;
@@ -19,21 +20,20 @@ final class Sources {
     private static final long NO_LEAD = Long.MAX_VALUE;
     private static final long HOME_TRIAL_MICROS = 600_000;
     private static final long FIRST_RETURN_MICROS = 2_000_000;
-    private static final long LAST_RETURN_MICROS = 32_000_000;
 
     private final Node node;
     private final int group;
     private int source;
     private int rival = NONE;
     private int rivalsTried;
+    /** The rivals since each replica last had its turn. */
+    private final List<Integer> tried = new ArrayList<>();
 
     /** A height that the rival has delivered and the source has not. */
     private long leadHeight = NO_LEAD;
 
     private long rivalUntil;
     private long returnAt;
-    private long returnGapMicros = FIRST_RETURN_MICROS;
-    private long homeSince;
 
     Sources(Node node, int group) {
         this.node = node;
@@ -67,13 +67,11 @@ final class Sources {
 
     private void promoteRival() {
         int from = rival;
-        if (source == home()) {
-            // One that fails again soon after it was taken back is left for longer.
-            boolean relapsed = homeSince > 0 && node.now() - homeSince < LAST_RETURN_MICROS;
-            returnGapMicros = relapsed ? Math.min(2 * returnGapMicros, LAST_RETURN_MICROS) : FIRST_RETURN_MICROS;
+        if (from != home()) {
+            node.peers().failed(source);
         }
-        homeSince = from == home() ? node.now() : homeSince;
-        returnAt = node.now() + returnGapMicros;
+        node.peers().recovered(from);
+        returnAt = node.now() + returnGapMicros();
         rival = source;
         source = from;
         dismissRival();
@@ -104,17 +102,34 @@ final class Sources {
             return Long.MAX_VALUE;
         }
         if (node.now() >= returnAt) {
-            returnAt = node.now() + returnGapMicros;
+            returnAt = node.now() + returnGapMicros();
             challenge(home(), height, HOME_TRIAL_MICROS);
             return rivalUntil;
         }
         return returnAt;
     }
 
-    /** The source itself has its turn among the rivals, since what it last sent may have been lost. */
+    /**
+     * A rival that has not done better is likely to share the source's trouble, so the next is another. The source itself
+     * has its turn among them, since what it last sent may have been lost.
+     */
     private int nextRival() {
         List<Integer> nodes = node.topology().votersOf(group);
-        return nodes.get((nodes.indexOf(source) + 1 + rivalsTried % nodes.size()) % nodes.size());
+        int first = nodes.contains(source) ? nodes.indexOf(source) + 1 : nodes.indexOf(homeReplica());
+        if (rivalsTried == 0 || tried.size() >= nodes.size()) {
+            tried.clear();
+        }
+        int next = node.peers().choose(nodes.size(), place -> {
+            int peer = nodes.get(Math.floorMod(first + place, nodes.size()));
+            return tried.contains(peer) || (peer == source && tried.size() < nodes.size() - 1) ? NONE : peer;
+        });
+        next = next == NONE ? source : next;
+        tried.add(next);
+        return node.peers().mayTry(next) || rivalsTried == 0 ? next : tried.getFirst();
+    }
+
+    private long returnGapMicros() {
+        return node.peers().trialGapMicros(home(), FIRST_RETURN_MICROS);
     }
 
     private void challenge(int replica, long height, long trialMicros) {
@@ -136,12 +151,21 @@ final class Sources {
 
     private void send(int replica, Subscribe message) {
         if (node.topology().hasNode(replica)) {
-            node.send(replica, message);
+            node.send(replica, isReplica(replica) ? message : new RelaySubscribe(group, message));
         }
     }
 
-    /** A node that is no reader hears the replica that it fetches from, so that one batch can carry both. */
+    boolean isReplica(int peer) {
+        return node.topology().isVoter(peer) && node.topology().groupOf(peer) == group;
+    }
+
     private int home() {
+        int relay = node.settings().isReader() && group != node.group() ? FeedRelay.of(node.topology(), group) : NONE;
+        return relay == NONE || relay == node.self() ? homeReplica() : relay;
+    }
+
+    /** A node that is no reader hears the replica that it fetches from, so that one batch can carry both. */
+    int homeReplica() {
         Topology topology = node.topology();
         if (group == node.group() || !node.settings().isReader()) {
             return group == node.group()

@@ -1,17 +1,13 @@
 package dev.stillframe.core.reads.fetch;
 
-import dev.stillframe.core.base.wire.Decoder;
-import dev.stillframe.core.base.wire.MalformedException;
-import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.reads.chain.Lookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
-/** Lookups of one group at one frame. A lane gathers them, and then only the replica's thread changes it. */
+/** Lookups of one group at one frame. A lane gathers them, and lends it to the replica's thread until it ends. */
 public final class Errand {
-    private static final int MOST_ROWS = 512;
+    static final int MOST_ROWS = 512;
 
     /** A scan can cost its server as much as hundreds of rows, and is served whole. */
     private static final int MOST_RANGES = 16;
@@ -25,18 +21,6 @@ public final class Errand {
 
     /** Whether this node's store is about to have the frame, and so probably the rows. */
     final boolean awaitsFeed;
-
-    // Its tries, once it is under way.
-    long round;
-    long id;
-    int replica;
-    int tries;
-    int tooOld;
-    int busy;
-    boolean turnedDown;
-    long firstSentAt;
-    long sentAt;
-    long retryAt;
 
     /** {@code done} is called at most once, on the replica's thread, and not after every lookup's deadline. */
     public Errand(int group, long frame, boolean awaitsFeed, BiConsumer<Errand, Fetched> done) {
@@ -57,6 +41,13 @@ public final class Errand {
         deadlineAt = Math.max(deadlineAt, lookup.deadlineAt());
     }
 
+    /** Drops what nobody waits for any more, and returns whether that was all. */
+    public boolean prune() {
+        rows.removeIf(lookup -> !lookup.isWanted());
+        ranges.removeIf(lookup -> !lookup.isWanted());
+        return rows.isEmpty() && ranges.isEmpty();
+    }
+
     public int group() {
         return group;
     }
@@ -71,33 +62,6 @@ public final class Errand {
 
     public List<Lookup> ranges() {
         return ranges;
-    }
-
-    Fetch message(long now) {
-        List<byte[]> keys = new ArrayList<>(rows.size());
-        rows.forEach(row -> keys.add(row.key()));
-        List<Fetch.Scan> scans = new ArrayList<>(ranges.size());
-        for (Lookup range : ranges) {
-            scans.add(new Fetch.Scan(range.range(), Math.clamp(range.maxBytes(), 0, Fetch.MOST_SCAN_BYTES)));
-        }
-        return new Fetch(id, frame, Math.max(0, deadlineAt - now), keys, scans);
-    }
-
-    /** Reads a {@link Fetch}'s answer, from after its id. */
-    Fetched.Served parse(int from, Decoder in) {
-        long height = in.varint();
-        if (height < 0) {
-            throw new MalformedException("a height is negative");
-        }
-        List<byte @Nullable []> values = new ArrayList<>(rows.size());
-        while (values.size() < rows.size() && in.remaining() > 0) {
-            values.add(in.optionalBytes());
-        }
-        List<List<Entry>> scans = new ArrayList<>(ranges.size());
-        while (scans.size() < ranges.size() && in.remaining() > 0) {
-            scans.add(in.list(entry -> new Entry(entry.bytes(), entry.bytes())));
-        }
-        return new Fetched.Served(from, height, values, scans);
     }
 
     void end(Fetched outcome) {

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gets the rows that a node's lanes lack: from its own group's state, from a feed that is about to bring them, or else from a replica. */
@@ -18,7 +19,15 @@ public final class Fetches {
     /** A feed that is later than this for a frame has probably stalled, and a replica may do better. */
     private static final long FEED_PATIENCE_MICROS = 40_000;
 
+    private static final long DOWN_MICROS = 200_000;
+
+    // What cannot be timed here: a row's cost to its server, and a batch's to the links at both ends.
+    private static final long ROW_MICROS = 1;
+    private static final long BATCH_MICROS = 50;
+
     private record Held(Errand errand, long untilMicros) {}
+
+    private record Arrival(Trip trip, Fetched.Served served) {}
 
     private final Node node;
     private final Store store;
@@ -27,21 +36,42 @@ public final class Fetches {
     private final SteadyReplica.RoundTrip everywhere = new SteadyReplica.RoundTrip(256);
     private final AtomicReferenceArray<Upstream> upstreams;
     private final Rounds rounds;
+    private final LinkBudget links;
+    private final FetchBudget budget;
     private final BitSet active = new BitSet();
 
     /** Like the errands under way, these are bounded by the reads that the lanes have admitted. */
     private final List<Held> held = new ArrayList<>();
 
+    private final List<Arrival> arrived = new ArrayList<>();
+
     private final AtomicLong loanEpoch = new AtomicLong();
 
-    /** {@code own} is null on a node that has no group. */
-    public Fetches(Node node, Store store, @Nullable OwnRows own) {
+    /** {@code own} is null on a node that has no group. Any thread may ask {@code keepsUp}. */
+    public Fetches(Node node, Store store, @Nullable OwnRows own, BooleanSupplier keepsUp) {
+        this.budget = new FetchBudget(node, keepsUp);
         this.node = node;
         this.store = store;
         this.cursor = store.cursor();
         this.own = own;
-        this.rounds = new Rounds(node.timers());
+        this.links = new LinkBudget(node);
+        this.rounds = new Rounds(node);
         this.upstreams = new AtomicReferenceArray<>(node.settings().groupRoom());
+    }
+
+    /** Any thread. */
+    public FetchBudget budget() {
+        return budget;
+    }
+
+    /** Any thread: whether an errand may as well wait to be started until {@link #isRoundDue}. */
+    public boolean needsRound(Errand errand) {
+        return !errand.awaitsFeed && errand.group != node.group();
+    }
+
+    /** If none is, there will be a turn when one is. */
+    public boolean isRoundDue() {
+        return rounds.isDue();
     }
 
     public void start(Errand errand) {
@@ -55,18 +85,11 @@ public final class Fetches {
     public void fetched(int from, Decoder answer) {
         long id = answer.i64();
         Upstream upstream = upstreamOf(from);
-        Errand errand = upstream == null ? null : upstream.answered(from, id);
-        if (errand != null) {
-            Fetched.Served served = errand.parse(from, answer);
-            for (int i = 0; i < served.values().size(); i++) {
-                store.offer(
-                        errand.group,
-                        errand.rows().get(i).key(),
-                        served.values().get(i),
-                        errand.frame);
-            }
-            rounds.answered(errand);
-            errand.end(served);
+        Trip trip = upstream == null ? null : upstream.answered(from, id);
+        if (trip != null) {
+            arrived.add(new Arrival(trip, trip.parse(from, answer)));
+            rounds.answered(trip);
+            deliverIfDue();
         }
     }
 
@@ -87,9 +110,10 @@ public final class Fetches {
         if (!held.isEmpty()) {
             held.removeIf(this::release);
         }
-        for (Errand errand : rounds.take()) {
-            upstream(errand.group).start(errand);
-            active.set(errand.group);
+        deliverIfDue();
+        List<Trip> round = rounds.take();
+        if (!round.isEmpty()) {
+            begin(round);
         }
         for (int group = active.nextSetBit(0); group >= 0; group = active.nextSetBit(group + 1)) {
             active.set(group, upstream(group).turn());
@@ -124,6 +148,12 @@ public final class Fetches {
         return upstream == null ? null : upstream.trouble();
     }
 
+    /** Any thread: whether a group has gone unheard for longer than a slow one would. */
+    public boolean isDown(int group, long now) {
+        Upstream upstream = upstreams.get(group);
+        return upstream != null && upstream.hasBeenInTroubleFor(DOWN_MICROS, now);
+    }
+
     /** Whether a group's trouble has lasted for longer than a silent group is waited for. */
     public boolean isSilent(int group) {
         return upstream(group).isSilent();
@@ -131,18 +161,58 @@ public final class Fetches {
 
     public int count() {
         return held.size()
+                + arrived.size()
                 + rounds.count()
                 + active.stream().map(group -> upstream(group).count()).sum();
+    }
+
+    /** The lanes come first, since keeping a row takes longer than handing it on. */
+    private void deliverIfDue() {
+        if (arrived.isEmpty() || !rounds.takeAnswers()) {
+            return;
+        }
+        long beganAt = node.host().monotonicMicros();
+        arrived.forEach(each -> each.trip().end(each.served()));
+        for (Arrival each : arrived) {
+            Trip trip = each.trip();
+            List<byte @Nullable []> values = each.served().values();
+            for (int i = 0; i < values.size(); i++) {
+                store.offer(trip.group, trip.keys.get(i), values.get(i), trip.frame);
+            }
+        }
+        arrived.clear();
+        charge(beganAt, 0);
+    }
+
+    private void begin(List<Trip> round) {
+        long beganAt = node.host().monotonicMicros();
+        BitSet groups = new BitSet();
+        long rows = 0;
+        for (Trip trip : round) {
+            upstream(trip.group).start(trip);
+            groups.set(trip.group);
+            rows += trip.lookups();
+        }
+        active.or(groups);
+        charge(beganAt, ROW_MICROS * rows + BATCH_MICROS * groups.cardinality());
+    }
+
+    private void charge(long beganAt, long moreMicros) {
+        long now = node.host().monotonicMicros();
+        budget.spend(now - beganAt + moreMicros, now);
     }
 
     private boolean release(Held waiting) {
         Errand errand = waiting.errand();
         if (cursor.sealed(errand.group) >= errand.frame) {
             errand.end(new Fetched.CaughtUp());
-        } else if (node.timers().isDue(waiting.untilMicros())) {
+        } else if (!node.timers().isDue(waiting.untilMicros())) {
+            return false;
+        } else if (budget.admitInFeedsStead(ROW_MICROS * errand.rows().size(), node.now())) {
             send(errand);
         } else {
-            return false;
+            node.timers().wakeIn(FEED_PATIENCE_MICROS);
+            return node.now() >= errand.deadlineAt;
         }
         return true;
     }
@@ -163,7 +233,7 @@ public final class Fetches {
     private Upstream upstream(int group) {
         Upstream upstream = upstreams.getPlain(group);
         if (upstream == null) {
-            upstream = new Upstream(node, group, new SteadyReplica(node, group, everywhere));
+            upstream = new Upstream(node, group, new SteadyReplica(node, group, everywhere), links);
             upstreams.set(group, upstream);
         }
         return upstream;

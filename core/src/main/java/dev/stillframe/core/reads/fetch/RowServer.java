@@ -64,7 +64,9 @@ public final class RowServer {
         this.serving = serving;
     }
 
-    public void fetch(int from, Fetch fetch) {
+    /** Returns whether the whole replica needs a turn, to tell its leader that it is read from. Else {@link #turn} will do. */
+    public boolean fetch(int from, Fetch fetch) {
+        boolean first = !horizon.isEager();
         horizon.beEager();
         long deadlineAt =
                 node.now() + Math.clamp(fetch.allowedMicros(), 0, node.limits().micros(Limit.MAX_DEADLINE_MS));
@@ -76,6 +78,7 @@ public final class RowServer {
         } else {
             unsealed.add(asked);
         }
+        return first;
     }
 
     public int count() {

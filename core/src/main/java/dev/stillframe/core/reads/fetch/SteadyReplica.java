@@ -2,18 +2,19 @@ package dev.stillframe.core.reads.fetch;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.runtime.node.Peers;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The replica of one group that this node asks. Keeping to one makes batches large. A node that is no reader asks the one
  * with its own number, which asks it in turn, so that one batch carries both ways. A read waits for its slowest group, so a
- * replica that fails, or is much slower than other groups' are, is left until a probe finds it well again.
+ * replica that fails, or is much slower than other groups' are, is reported to {@link Peers} until a probe finds it well.
  */
 final class SteadyReplica {
     private static final long LEAST_PATIENCE_MICROS = 25_000;
 
     private static final long MOST_PATIENCE_MICROS = 200_000;
     private static final long FIRST_PROBE_MICROS = 1_000_000;
-    private static final long LAST_PROBE_MICROS = 8_000_000;
 
     /** Differences below this are the phase of two nodes' turns, not a fault of either. */
     private static final long NOISE_MICROS = 3_000;
@@ -42,8 +43,6 @@ final class SteadyReplica {
     private int current;
     private int samples;
     private long probeAt;
-    private long probeGapMicros = FIRST_PROBE_MICROS;
-    private long homeSince;
 
     /** {@code everywhere} averages this node's round trips to all groups. */
     SteadyReplica(Node node, int group, RoundTrip everywhere) {
@@ -55,8 +54,20 @@ final class SteadyReplica {
     }
 
     int current() {
-        // The group may have shrunk.
-        current %= node.topology().voting();
+        Topology topology = node.topology();
+        int replicas = topology.voting();
+        int home = home();
+        // Groups go on to different neighbours, so that a failed replica's load spreads.
+        IntUnaryOperator order = place ->
+                place == 0 ? home : (home + 1 + Math.floorMod(node.group() + place - 1, replicas - 1)) % replicas;
+        int chosen = topology.hasGroup(group)
+                ? topology.replicaOf(node.peers().choose(replicas, order.andThen(this::nodeOf)))
+                : home;
+        if (chosen != current) {
+            probeAt = current == home && chosen != home ? node.now() + probeGapMicros() : probeAt;
+            current = chosen;
+            samples = 0;
+        }
         return current;
     }
 
@@ -89,40 +100,34 @@ final class SteadyReplica {
         }
     }
 
-    /** Moves on from a replica. Groups start from different neighbours, so that its load spreads. */
+    /** Moves on from a replica. */
     void avoid(int replica) {
-        int replicas = node.topology().voting();
-        int home = home();
-        if (replica != current() || replicas == 1) {
-            return;
+        if (replica == current() && node.topology().hasGroup(group)) {
+            node.peers().failed(nodeOf(replica));
+            var _ = current();
         }
-        if (current == home) {
-            // One that fails again soon after it was taken back is left for longer.
-            boolean relapsed = homeSince > 0 && node.now() - homeSince < LAST_PROBE_MICROS;
-            probeGapMicros = relapsed ? Math.min(2 * probeGapMicros, LAST_PROBE_MICROS) : FIRST_PROBE_MICROS;
-            probeAt = node.now() + probeGapMicros;
-        }
-        int first = Math.floorMod(node.group(), replicas - 1);
-        int distance = Math.floorMod(current - home, replicas);
-        int next = distance == 0 ? first : distance % (replicas - 1);
-        current = distance != 0 && next == first ? home : (home + 1 + next) % replicas;
-        samples = 0;
     }
 
     /** Whether to try the home replica now. */
     boolean takeProbe() {
-        if (current == home() || node.now() < probeAt) {
+        if (current() == home() || node.now() < probeAt) {
             return false;
         }
-        probeAt = node.now() + probeGapMicros;
+        probeAt = node.now() + probeGapMicros();
         return true;
     }
 
     void probed(long tookMicros) {
-        if (current != home() && tookMicros <= usual.micros + NOISE_MICROS) {
-            current = home();
-            homeSince = node.now();
-            samples = 0;
+        if (tookMicros <= usual.micros + NOISE_MICROS && node.topology().hasGroup(group)) {
+            node.peers().recovered(nodeOf(home()));
         }
+    }
+
+    private long probeGapMicros() {
+        return node.peers().trialGapMicros(nodeOf(home()), FIRST_PROBE_MICROS);
+    }
+
+    private int nodeOf(int replica) {
+        return node.topology().node(group, replica);
     }
 }

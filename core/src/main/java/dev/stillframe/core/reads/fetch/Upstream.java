@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Upstream {
     private static final long PAUSE_MICROS = 10_000;
+    private static final long LAPSE_MICROS = 500_000;
     private static final int REPEAT_COST = 2;
     private static final int MOST_CREDIT = 256 * REPEAT_COST;
 
@@ -28,7 +29,8 @@ final class Upstream {
     private final Node node;
     private final int group;
     private final SteadyReplica steady;
-    private final Map<Long, Errand> underWay = new LinkedHashMap<>();
+    private final LinkBudget links;
+    private final Map<Long, Trip> underWay = new LinkedHashMap<>();
     private long nextId;
     private long nextRetryAt = Long.MAX_VALUE;
     private long credit = MOST_CREDIT;
@@ -39,76 +41,77 @@ final class Upstream {
     /** When fetches began to go unanswered, or 0. Lanes read it. */
     private volatile long troubleSince;
 
-    private long lastTroubleAt;
+    private volatile long lastTroubleAt;
 
-    Upstream(Node node, int group, SteadyReplica steady) {
+    Upstream(Node node, int group, SteadyReplica steady, LinkBudget links) {
         this.node = node;
         this.group = group;
         this.steady = steady;
+        this.links = links;
         // A late answer to an earlier run of this node must not match anything.
         this.nextId = node.host().random().nextLong();
     }
 
-    void start(Errand errand) {
+    void start(Trip trip) {
         if (!node.topology().hasGroup(group)) {
-            errand.end(failed(Code.UNAVAILABLE, "the cluster has no group " + Topology.groupName(group)));
+            trip.end(failed(Code.UNAVAILABLE, "the cluster has no group " + Topology.groupName(group)));
             return;
         }
         credit = Math.min(MOST_CREDIT, credit + 1);
-        errand.id = nextId++;
-        errand.firstSentAt = node.now();
-        underWay.put(errand.id, errand);
-        send(errand);
+        trip.id = nextId++;
+        trip.firstSentAt = node.now();
+        underWay.put(trip.id, trip);
+        send(trip);
         if (steady.takeProbe()) {
             probedAt = node.now();
             probeId = nextId++;
             node.send(
                     node.topology().node(group, steady.home()),
-                    new Fetch(probeId, errand.frame, steady.patienceMicros(), List.of(), List.of()));
+                    new Fetch(probeId, trip.frame, steady.patienceMicros(), List.of(), List.of()));
         }
     }
 
-    /** Takes the errand that an answer is for, unless it has ended. */
+    /** Takes the trip that an answer is for, unless it has ended. */
     @Nullable
-    Errand answered(int from, long id) {
+    Trip answered(int from, long id) {
         recover();
         if (id == probeId) {
             steady.probed(node.now() - probedAt);
         }
-        Errand errand = underWay.remove(id);
-        if (errand != null) {
+        Trip trip = underWay.remove(id);
+        if (trip != null) {
             int replica = node.topology().replicaOf(from);
-            steady.answered(replica, node.now() - (errand.replica == replica ? errand.sentAt : errand.firstSentAt));
+            steady.answered(replica, node.now() - (trip.replica == replica ? trip.sentAt : trip.firstSentAt));
         }
-        return errand;
+        return trip;
     }
 
     void behind(int from, Behind behind) {
         if (behind.sealing()) {
             recover();
         }
-        Errand errand = underWay.get(behind.id());
-        if (errand != null && errand.replica == node.topology().replicaOf(from)) {
-            errand.tooOld += behind.tooOld() ? 1 : 0;
-            errand.busy += behind.busy() ? 1 : 0;
-            hurry(errand);
-            errand.turnedDown = !behind.busy();
+        Trip trip = underWay.get(behind.id());
+        if (trip != null && trip.replica == node.topology().replicaOf(from)) {
+            trip.tooOld += behind.tooOld() ? 1 : 0;
+            trip.busy += behind.busy() ? 1 : 0;
+            hurry(trip);
+            trip.turnedDown = !behind.busy();
         }
     }
 
     void linkDown(int replica) {
-        underWay.values().stream().filter(errand -> errand.replica == replica).forEach(this::hurry);
+        underWay.values().stream().filter(trip -> trip.replica == replica).forEach(this::hurry);
         steady.avoid(replica);
     }
 
-    /** Asks other replicas for what is overdue, and returns whether any errand is still under way. */
+    /** Asks other replicas for what is overdue, and returns whether any trip is still under way. */
     boolean turn() {
         if (!underWay.isEmpty() && node.timers().isDue(nextRetryAt)) {
             credit = Math.min(MOST_CREDIT, credit + (node.now() - creditedAt) / MICROS_PER_CREDIT);
             creditedAt = node.now() - (node.now() - creditedAt) % MICROS_PER_CREDIT;
             nextRetryAt = Long.MAX_VALUE;
-            underWay.values().removeIf(errand -> errand.retryAt <= node.now() && !retry(errand));
-            underWay.values().forEach(errand -> nextRetryAt = Math.min(nextRetryAt, errand.retryAt));
+            underWay.values().removeIf(trip -> trip.retryAt <= node.now() && !retry(trip));
+            underWay.values().forEach(trip -> nextRetryAt = Math.min(nextRetryAt, trip.retryAt));
             node.timers().wakeAt(nextRetryAt);
         }
         return !underWay.isEmpty();
@@ -129,50 +132,69 @@ final class Upstream {
                 : "no replica of " + Topology.groupName(group) + " that can be reached has sealed the frame";
     }
 
+    /** Only an answer ends trouble, so that of a group which is no longer asked must lapse. */
+    boolean hasBeenInTroubleFor(long micros, long now) {
+        long since = troubleSince;
+        return since != 0 && now - since > micros && now - lastTroubleAt < LAPSE_MICROS;
+    }
+
     boolean isSilent() {
         return troubleSince != 0 && node.now() - troubleSince > node.limits().micros(Limit.HOLD_MS);
     }
 
-    private void send(Errand errand) {
-        errand.replica = steady.current();
-        errand.sentAt = node.now();
-        errand.turnedDown = false;
-        retryAt(errand, node.now() + (steady.patienceMicros() << Math.min(errand.tries / 2, 2)));
-        errand.tries++;
-        node.send(node.topology().node(group, errand.replica), errand.message(node.now()));
+    private void send(Trip trip) {
+        if (!links.take(node.topology().node(group, steady.current()))) {
+            retryAt(trip, node.now() + LinkBudget.MICROS_PER_LINK);
+            node.timers().wakeAt(trip.retryAt);
+            return;
+        }
+        trip.replica = steady.current();
+        trip.sentAt = node.now();
+        trip.turnedDown = false;
+        retryAt(trip, node.now() + (steady.patienceMicros() << Math.min(trip.tries / 2, 2)));
+        trip.tries++;
+        node.send(node.topology().node(group, trip.replica), trip.message(node.now()));
     }
 
-    /** Returns whether the errand is still under way. */
-    private boolean retry(Errand errand) {
-        Fetched.Failed hopeless = giveUp(errand);
-        if (hopeless != null) {
-            errand.end(hopeless);
+    /** Returns whether the trip is still under way. */
+    private boolean retry(Trip trip) {
+        if (trip.tries == 0 && node.topology().hasGroup(group)) {
+            // It has only waited for a link, which says nothing about the group.
+            boolean inTime = node.now() < trip.deadlineAt;
+            if (inTime) {
+                send(trip);
+            }
+            return inTime;
         }
-        if (hopeless != null || node.now() >= errand.deadlineAt) {
+        Fetched.Failed hopeless = giveUp(trip);
+        if (hopeless != null) {
+            trip.end(hopeless);
+        }
+        if (hopeless != null || node.now() >= trip.deadlineAt) {
             return false;
         }
-        steady.avoid(errand.replica);
-        if (!errand.turnedDown && credit < REPEAT_COST) {
-            retryAt(errand, node.now() + steady.patienceMicros());
+        steady.avoid(trip.replica);
+        if (!trip.turnedDown && credit < REPEAT_COST) {
+            retryAt(trip, node.now() + steady.patienceMicros());
             return true;
         }
-        credit -= errand.turnedDown ? 0 : REPEAT_COST;
+        credit -= trip.turnedDown ? 0 : REPEAT_COST;
         node.counters().increment(Counter.FETCHES_RETRIED);
-        send(errand);
+        send(trip);
         return true;
     }
 
-    /** Notes that an errand is overdue, and says why it should fail, if it should. */
-    private Fetched.@Nullable Failed giveUp(Errand errand) {
+    /** Notes that a trip is overdue, and says why it should fail, if it should. */
+    private Fetched.@Nullable Failed giveUp(Trip trip) {
         Topology topology = node.topology();
         String name = Topology.groupName(group);
         if (!topology.hasGroup(group)) {
             return failed(Code.UNAVAILABLE, "the cluster no longer has " + name);
         }
-        if (errand.busy > 0 && (errand.busy >= Math.min(2, topology.voting()) || credit < REPEAT_COST)) {
+        if (trip.busy > 0 && (trip.busy >= Math.min(2, topology.voting()) || credit < REPEAT_COST)) {
             return failed(Code.OVERLOADED, "the replicas of " + name + " are too busy to serve more rows");
         }
-        if (errand.tooOld >= topology.majority()) {
+        if (trip.tooOld >= topology.majority()) {
             // The group has answered, and the fault is the frame's.
             recover();
             String window = node.limits().describe(Limit.SNAPSHOT_WINDOW_MS);
@@ -184,7 +206,7 @@ final class Upstream {
         }
         lastTroubleAt = node.now();
         // Once a group is plainly down, its readers are refused after one round, so that they crowd out no others.
-        boolean triedAll = errand.tries >= topology.voting() || credit < REPEAT_COST;
+        boolean triedAll = trip.tries >= topology.voting() || credit < REPEAT_COST;
         return triedAll && node.now() - troubleSince > giveUpMicros
                 ? failed(Code.UNAVAILABLE, Objects.requireNonNull(trouble()))
                 : null;
@@ -196,12 +218,12 @@ final class Upstream {
         }
     }
 
-    private void hurry(Errand errand) {
-        retryAt(errand, errand.tries < node.topology().voting() ? 0 : errand.sentAt + PAUSE_MICROS);
+    private void hurry(Trip trip) {
+        retryAt(trip, trip.tries < node.topology().voting() ? 0 : trip.sentAt + PAUSE_MICROS);
     }
 
-    private void retryAt(Errand errand, long micros) {
-        errand.retryAt = micros;
+    private void retryAt(Trip trip, long micros) {
+        trip.retryAt = micros;
         nextRetryAt = Math.min(nextRetryAt, micros);
     }
 

@@ -33,7 +33,7 @@ public final class Plan {
      * @param sure whether it is nearly always read
      * @param yields the clues that are fields of this row
      */
-    record Guess(TableType table, int[] key, int shard, int index, boolean sure, int[] yields) {}
+    record Guess(TableType table, boolean scans, int[] key, int shard, int index, boolean sure, int[] yields) {}
 
     final FieldPath[] clues;
     final int[] fromArgument;
@@ -92,6 +92,7 @@ public final class Plan {
                             .filter(row -> levels.getOrDefault(row.slot(), 0) == level)
                             .map(row -> new Guess(
                                     row.slot().table(),
+                                    row.slot().scans(),
                                     row.key(),
                                     row.shard(),
                                     row.index(),

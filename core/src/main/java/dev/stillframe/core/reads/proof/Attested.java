@@ -19,6 +19,15 @@ public record Attested(
         return new Attested(in.i64(), in.raw(Sha256.BYTES), in.bytes(), in.bool() ? Excerpt.read(in) : null, in.bool());
     }
 
+    /** Says that the frame has left this replica's window. It is sent from cluster version 3 on. */
+    static Attested tooOld(long id) {
+        return new Attested(id, new byte[Sha256.BYTES], new byte[0], null, false);
+    }
+
+    boolean isTooOld() {
+        return signature.length == 0;
+    }
+
     @Override
     public Tag tag() {
         return Tag.ATTESTED;

@@ -5,6 +5,7 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one group's {@link Evidence} for one proof: a signature from any majority, and the rows from any one. */
@@ -14,6 +15,7 @@ final class Canvass {
     private final Attest withRows;
     private final TreeMap<Integer, Attested> signers = new TreeMap<>();
     private int source;
+    private boolean tooOld;
     private @Nullable Excerpt excerpt;
 
     /** {@code source} is the replica that is asked for the rows first. */
@@ -41,20 +43,32 @@ final class Canvass {
     /** Asks again, and for the rows turns to the next replica that has shown itself able, if any has. */
     void retry() {
         int replicas = node.topology().replicas();
+        // Those that have signed may all have left the group since.
+        boolean anyAble = IntStream.range(0, replicas)
+                .anyMatch(replica -> signers.containsKey(node.topology().node(group, replica)));
         do {
             source = (source + 1) % replicas;
-        } while (!signers.isEmpty() && !signers.containsKey(node.topology().node(group, source)));
+        } while (anyAble && !signers.containsKey(node.topology().node(group, source)));
         ask();
     }
 
     /** Returns how many bytes of rows it has kept. */
     int receive(int from, Attested attested) {
+        if (attested.isTooOld()) {
+            tooOld = true;
+            return 0;
+        }
         signers.put(from, new Attested(attested.id(), attested.digest(), attested.signature(), null, false));
         if (excerpt != null || attested.excerpt() == null) {
             return 0;
         }
         excerpt = attested.excerpt();
         return excerpt.rows().length;
+    }
+
+    /** Whether some replica no longer has the frame. The others will soon lose it too. */
+    boolean isTooOld() {
+        return tooOld;
     }
 
     /** Null while anything is missing. */

@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.proof;
 
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Ledger;
@@ -15,7 +16,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Attests this replica's certified heights and rows. If it cannot, it says nothing, and the asker goes elsewhere. */
+/** Attests this replica's certified heights and rows. If it cannot, the asker goes elsewhere, or to a later frame. */
 final class Notary {
     private static final int MOST_TAKEN = 256;
     private static final long LONGEST_WAIT_MICROS = 100_000;
@@ -62,6 +63,9 @@ final class Notary {
         AppliedBlock block = serving.getAsBoolean() ? ledger.atFrame(attest.frame()) : null;
         if (block == null) {
             taken.remove(key);
+            if (attest.frame() < ledger.oldest().stamp() && node.topology().version() >= Version.THIRD) {
+                node.send(key.from(), Attested.tooOld(attest.id()));
+            }
             return;
         }
         // The frame is sealed, so a height stamped before it has a certified successor.
@@ -71,7 +75,8 @@ final class Notary {
                         block.header(),
                         Objects.requireNonNull(ledger.atHeight(block.height() + 1))
                                 .header());
-        node.host().proofWorker().submit(() -> attest(attest, headers, block.state()), attested -> {
+        Snapshot state = block.state();
+        node.host().proofWorker().submit(() -> attest(attest, headers, state), attested -> {
             taken.remove(key);
             node.send(key.from(), attested);
         });

@@ -6,6 +6,17 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.call.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** An answer that wants a proof, with all that its read saw. */
-public record Proven(Request request, Terms terms, Heights heights, List<Reading> readings, Answer answer) {}
+/**
+ * An answer that wants a proof, with all that its read saw.
+ *
+ * @param runAgain if given, is called in the place of a response once a group no longer has the frame
+ */
+public record Proven(
+        Request request,
+        Terms terms,
+        Heights heights,
+        List<Reading> readings,
+        Answer answer,
+        @Nullable Runnable runAgain) {}

@@ -21,13 +21,16 @@ import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Adds proofs to the answers of reads that this node has run. */
 final class Prover {
@@ -42,16 +45,18 @@ final class Prover {
         final Terms terms;
         final Answer answer;
         final Consumer<Response> done;
+        final @Nullable Runnable runAgain;
         final TreeMap<Integer, Canvass> missing = new TreeMap<>();
         final List<Evidence> found = new ArrayList<>();
         long patienceMicros = FIRST_PATIENCE_MICROS;
         long retryAt;
         long bytes;
 
-        Proving(Proof.Call call, Terms terms, Answer answer, Consumer<Response> done) {
+        Proving(Proof.Call call, Proven read, Consumer<Response> done) {
             this.call = call;
-            this.terms = terms;
-            this.answer = answer;
+            this.terms = read.terms();
+            this.answer = read.answer();
+            this.runAgain = read.runAgain();
             this.done = done;
         }
     }
@@ -63,6 +68,9 @@ final class Prover {
 
     /** By group, the replica that last sent rows. */
     private final int[] sources;
+
+    /** The groups that had to be asked again, and have completed no proof's evidence since. */
+    private final BitSet silent = new BitSet();
 
     private long nextId;
 
@@ -77,10 +85,10 @@ final class Prover {
     }
 
     void prove(Proven read, Consumer<Response> done) throws Refusal {
-        if (open.size() >= MOST_OPEN || heldBytes() > mostHeldBytes()) {
-            throw new Refusal(overloaded());
+        while (open.size() >= MOST_OPEN || heldBytes() > mostHeldBytes()) {
+            end(stuckElsewhere(read.heights()).orElseThrow(() -> new Refusal(overloaded())), overloaded());
         }
-        Proving proving = new Proving(callOf(read.request()), read.terms(), read.answer(), done);
+        Proving proving = new Proving(callOf(read.request()), read, done);
         long id = nextId++;
         rangesOf(read).forEach((group, ranges) -> {
             Attest attest = new Attest(id, read.terms().frame(), ranges);
@@ -90,6 +98,16 @@ final class Prover {
         proving.retryAt = node.now() + proving.patienceMicros;
         open.put(id, proving);
         recount();
+    }
+
+    /** The oldest proof that waits for a silent group outside these, which must not take others' room. */
+    private Optional<Long> stuckElsewhere(Heights groups) {
+        return open.entrySet().stream()
+                .filter(each -> each.getValue().missing.keySet().stream()
+                        .filter(group -> silent.get(group) || each.getValue().patienceMicros > FIRST_PATIENCE_MICROS)
+                        .anyMatch(group -> groups.next(group) != group))
+                .map(Map.Entry::getKey)
+                .findFirst();
     }
 
     void receive(int from, Attested attested) {
@@ -111,6 +129,7 @@ final class Prover {
                         || !node.memory().mayGrow(proving.bytes, 0))) {
             end(attested.id(), overloaded());
         } else if (evidence != null) {
+            silent.clear(group);
             proving.missing.remove(group);
             proving.found.add(evidence);
             if (proving.missing.isEmpty()) {
@@ -121,10 +140,16 @@ final class Prover {
 
     void turn() {
         List<Long> late = new ArrayList<>();
+        Map<Long, Runnable> outrun = new LinkedHashMap<>();
         open.forEach((id, proving) -> {
             if (node.timers().isDue(proving.terms.deadlineAt())) {
                 late.add(id);
+            } else if (proving.runAgain != null
+                    && node.timers().isDue(proving.retryAt)
+                    && proving.missing.values().stream().anyMatch(Canvass::isTooOld)) {
+                outrun.put(id, proving.runAgain);
             } else if (node.timers().isDue(proving.retryAt)) {
+                proving.missing.keySet().forEach(silent::set);
                 proving.missing.values().forEach(Canvass::retry);
                 proving.patienceMicros = Math.min(2 * proving.patienceMicros, MOST_PATIENCE_MICROS);
                 proving.retryAt = node.now() + proving.patienceMicros;
@@ -132,6 +157,11 @@ final class Prover {
             }
         });
         late.forEach(id -> end(id, lateness(Objects.requireNonNull(open.get(id)))));
+        outrun.forEach((id, runAgain) -> {
+            open.remove(id);
+            recount();
+            runAgain.run();
+        });
     }
 
     private void sign(long id, Proving proving) {

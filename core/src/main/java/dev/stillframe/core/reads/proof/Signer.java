@@ -30,7 +30,7 @@ public final class Signer {
 
     /** See {@link Proof#cluster}. */
     byte[] cluster() {
-        Encoder secret = new Encoder().string("stillframe cluster").bytes(settings.tokenSecret());
+        Encoder secret = new Encoder().string("stillframe cluster").bytes(settings.foundingSecret());
         return Arrays.copyOf(Sha256.of(secret.toBytes()), CLUSTER_BYTES);
     }
 

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Has the reads of this node's updates run: by a reader, in one round trip, or else by one of its own lanes. */
@@ -22,16 +21,18 @@ public final class Inquiries {
     /** The questions that one try of one update asked in one turn. */
     public final class Asked {
         private final Terms terms;
+        private final boolean watched;
         private final List<Question> questions = new ArrayList<>();
         private final List<Consumer<Conclusion>> askers = new ArrayList<>();
 
         /** Set once it runs on this node. */
-        private @Nullable Supplier<@Nullable Task> task;
+        private @Nullable OpenRead here;
 
         private final long askedAt = node.now();
         private boolean concluded;
 
-        private Asked(Terms terms) {
+        private Asked(Terms terms, boolean watched) {
+            this.watched = watched;
             this.terms = terms;
         }
 
@@ -44,11 +45,10 @@ public final class Inquiries {
             if (concluded) {
                 return false;
             }
-            if (task != null) {
-                return task.get() instanceof InquiryTask running && running.mayAwait(silent);
+            if (here != null) {
+                return here.task instanceof InquiryTask running && running.mayAwait(silent);
             }
-            return node.now() - askedAt > RelayTargets.LEAST_PATIENCE_MICROS
-                    && node.topology().groupNumbers().stream().anyMatch(silent::test);
+            return node.now() - askedAt > RelayTargets.LEAST_PATIENCE_MICROS && isAnySilent(unsealed);
         }
     }
 
@@ -65,15 +65,22 @@ public final class Inquiries {
     /**
      * {@code done} is called in a later turn, by the deadline. What the call spent has then been taken from the budget.
      * Questions in a row that share a budget go together.
+     *
+     * @param watched whether it must run on this node, where what it waits for can be seen
      */
-    public Asked ask(Question question, Terms terms, Consumer<Conclusion> done) {
+    public Asked ask(Question question, Terms terms, boolean watched, Consumer<Conclusion> done) {
         if (gathered.isEmpty() || gathered.getLast().terms.budget() != terms.budget()) {
-            gathered.add(new Asked(terms));
+            gathered.add(new Asked(terms, watched));
         }
         Asked asked = gathered.getLast();
         asked.questions.add(question);
         asked.askers.add(done);
         return asked;
+    }
+
+    /** Whether some group does not answer, or is one whose seals have stopped. */
+    public boolean isAnySilent(IntPredicate unsealed) {
+        return node.topology().groupNumbers().stream().anyMatch(unsealed.or(reads.fetches::isSilent)::test);
     }
 
     /** Sends what has gathered, and returns whether there was anything. */
@@ -91,7 +98,8 @@ public final class Inquiries {
         Inquiry inquiry =
                 Inquiry.of(asked.questions, terms.frame(), terms.trail(), terms.budget(), Inquiry.Origin.UPDATE);
         Request update = nameOf(terms.trail());
-        if (!reads.mayUseReader(node.now())
+        if (asked.watched
+                || !reads.mayUseReader(node.now())
                 || homeReads.staysHome(update)
                 || inquiry.argumentBytes() > Relays.MOST_ARGUMENT_BYTES) {
             runHere(asked, inquiry);
@@ -110,7 +118,7 @@ public final class Inquiries {
     }
 
     private void runHere(Asked asked, Inquiry inquiry) {
-        asked.task = reads.assignments.assign(
+        asked.here = reads.assignments.assign(
                 inquiry, Task.Sender.LOCAL, asked.terms.deadlineAt(), outcome -> conclude(asked, outcome));
     }
 

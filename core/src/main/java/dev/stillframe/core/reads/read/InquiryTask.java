@@ -13,9 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +31,10 @@ final class InquiryTask extends Task {
     private volatile @Nullable BitSet entered = new BitSet();
 
     /** The replica's thread owns this. */
-    private @Nullable Supplier<@Nullable Task> successor;
+    private @Nullable OpenRead successor;
 
-    InquiryTask(Lane lane, Inquiry inquiry, Sender sender, long arrivedAt, long deadlineAt, Consumer<Outcome> done) {
-        super(lane, inquiry, sender, arrivedAt, deadlineAt, done);
+    InquiryTask(Lane lane, OpenRead read, Inquiry inquiry) {
+        super(lane, read);
         this.inquiry = inquiry;
         this.conclusions = new Conclusion[inquiry.questions().size()];
     }
@@ -44,7 +42,7 @@ final class InquiryTask extends Task {
     /** On the replica's thread: whether it may be waiting for any of these groups. */
     boolean mayAwait(IntPredicate groups) {
         if (successor != null) {
-            return successor.get() instanceof InquiryTask next && next.mayAwait(groups);
+            return successor.task instanceof InquiryTask next && next.mayAwait(groups);
         }
         BitSet known = entered;
         return known == null
@@ -53,7 +51,7 @@ final class InquiryTask extends Task {
     }
 
     @Override
-    void followedBy(Supplier<@Nullable Task> next) {
+    void followedBy(OpenRead next) {
         successor = next;
     }
 

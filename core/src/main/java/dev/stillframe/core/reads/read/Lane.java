@@ -3,22 +3,16 @@ package dev.stillframe.core.reads.read;
 import dev.stillframe.core.reads.chain.Chains;
 import dev.stillframe.core.reads.chain.Extras;
 import dev.stillframe.core.runtime.call.Answer;
-import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Tokens;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,48 +20,52 @@ import org.jspecify.annotations.Nullable;
  * lacks. Each method is for the lane's thread, unless it says otherwise.
  */
 public final class Lane {
-    /** Tasks that wait, for rows or for other nodes. */
-    private static final int MOST_WAITING = 4096;
-
-    /** Work from the replica's thread is refused once it has queued for this long behind this many others. */
-    private static final long LONGEST_QUEUE_MICROS = 80_000;
-
-    private static final int SHORT_QUEUE = 64;
-    private static final long TURN_MICROS = 1_000;
+    private static final long TURN_MICROS = 500;
     private static final int TURN_TASKS = 256;
     private static final long LONGEST_WAIT_MICROS = 60_000_000;
 
     final Reads reads;
+    final Intake intake;
     final Chains chains;
     final Tokens tokens;
-
-    /** How many of {@link Assignments} it has. The replica's thread owns this. */
-    int assigned;
+    final LaneSource source;
 
     private final Node node;
     private final boolean slow;
+    private final LaneThread thread;
     private final Mailbox inbox;
-    private final LaneSource source;
+    private final Letters outgoing;
     private final HomeReads homeReads = new HomeReads();
 
     /** Tasks that have begun go before new ones, so that work in hand is never wasted for the sake of more. */
     private final ArrayDeque<Task> woken = new ArrayDeque<>();
 
-    private final ArrayDeque<Task> arrived = new ArrayDeque<>();
     private final Set<Task> waiting = new LinkedHashSet<>();
-    private final AtomicReference<@Nullable Task> running = new AtomicReference<>();
-    private final AtomicInteger count = new AtomicInteger();
-    private List<Runnable> outgoing = new ArrayList<>();
+
+    /** Set during a step. Of the thread that ends the step and the one that relieves the lane, only one clears it. */
+    private final AtomicReference<@Nullable OpenRead> running = new AtomicReference<>();
+
+    private @Nullable Task stepping;
+
+    /** The outcome of the task that is stepping, which must not reach the intake before the step is over. */
+    private @Nullable Outcome pending;
+
+    /** Set once the lane has found itself relieved: the only read that it still runs. */
+    private volatile @Nullable OpenRead alone;
+
+    private volatile boolean closed;
     private long nextReviewAt = Long.MAX_VALUE;
+    private long turnEndsAt;
     private long now;
     private int answers;
 
-    Lane(Reads reads, boolean slow, Runnable wake) {
+    Lane(Reads reads, Intake intake, Function<Lane, LaneThread> threads) {
         this.reads = reads;
         this.node = reads.node;
-        this.slow = slow;
-        this.inbox = new Mailbox(wake);
-        this.tokens = new Tokens(node.settings().tokenSecret());
+        this.intake = intake;
+        this.slow = intake.slow;
+        this.outgoing = new Letters(reads);
+        this.tokens = new Tokens(node.settings()::secrets);
         this.source = new LaneSource(this, reads.store.cursor());
         this.chains = new Chains(
                 node.settings(),
@@ -76,83 +74,84 @@ public final class Lane {
                 node.counters(),
                 this::clock,
                 node.host().serviceLog());
+        this.thread = threads.apply(this);
+        this.inbox = new Mailbox(thread::wake);
     }
 
     /**
-     * Queues a client's read. {@code done} is called exactly once, in a later {@link #turn}, by the deadline.
-     *
-     * @param waitedMicros how long ago the read reached this node
-     */
-    public void submit(Request request, long waitedMicros, Consumer<Response> done) {
-        long arrivedAt = clock() - waitedMicros;
-        long deadlineAt = arrivedAt + request.allowedMicros(node.limits());
-        add(new ReadTask(
-                this,
-                new Work.Read(request),
-                Task.Sender.LOCAL,
-                arrivedAt,
-                deadlineAt,
-                outcome -> done.accept(reads.countResponse(outcome))));
-    }
-
-    /**
-     * Runs what can run, for about a millisecond. Call it after any submissions, when woken, and after the returned
-     * number of microseconds at the latest.
+     * Runs what can run, for about half a millisecond. Call it after any submissions, when woken, and after the returned
+     * number of microseconds at the latest. The thread may have lost the intake meanwhile: see {@link #isRelieved}.
      */
     public long turn() {
-        inbox.drain();
         now = clock();
+        if (stepping != null) {
+            endStep(stepping);
+        } else {
+            turnEndsAt = now + TURN_MICROS;
+        }
+        if (!isRelieved()) {
+            intake.beginTurn(now);
+        }
+        inbox.drain();
         if (now >= nextReviewAt) {
             review();
         }
 
-        long endsAt = now + TURN_MICROS;
-        for (int left = slow ? 1 : TURN_TASKS; left > 0 && hasWork() && now < endsAt; left--) {
-            if (woken.isEmpty()) {
-                begin(arrived.remove());
-            } else {
-                run(woken.remove());
+        for (int left = slow ? 1 : TURN_TASKS; left > 0 && hasWork() && now < turnEndsAt; left--) {
+            Task task = woken.isEmpty() ? taskOf(intake.take(now)) : woken.remove();
+            if (task != null && !run(task)) {
+                return 0;
             }
-            now = hasWork() ? clock() : now;
+            now = clock();
         }
         long wakeAt = Math.min(source.flush(now), waiting.isEmpty() ? Long.MAX_VALUE : nextReviewAt);
-        flush();
-        return hasWork() ? 0 : Math.clamp(wakeAt - now, 1, LONGEST_WAIT_MICROS);
+        outgoing.send();
+        if (!isRelieved()) {
+            wakeAt = Math.min(wakeAt, intake.endTurn(now));
+        } else if (waiting.isEmpty()) {
+            closed = true;
+        }
+        return closed || hasWork() ? 0 : Math.clamp(wakeAt - now, 1, LONGEST_WAIT_MICROS);
     }
 
-    /** Any thread: how many tasks have no outcome yet. */
-    public int count() {
-        return count.getOpaque();
+    /** Runs the constructors of an update's argument, watched like a read. Gives null if its like has stalled. */
+    public <T> @Nullable T parse(Request update, Function<Request, @Nullable T> parser) {
+        Work work = new Work.Read(update);
+        if (reads.stalls.holds(work)) {
+            return null;
+        }
+        long beganAt = clock();
+        var read =
+                new OpenRead(work, Task.Sender.LOCAL, beganAt, beganAt + update.allowedMicros(node.limits()), _ -> {});
+        running.setRelease(read);
+        T parsed = parser.apply(update);
+        leave(read);
+        return parsed;
     }
 
-    /** Any thread: the call that a turn is in, which is the same object for as long as it is. */
-    public @Nullable Request running() {
-        Task task = running.getAcquire();
-        return task == null ? null : task.work.request();
+    /** Any thread: whether a step has stalled, so that the intake, and all else of the host's, is another thread's now. */
+    public boolean isRelieved() {
+        return alone != null;
     }
 
-    /** The replica's thread: gives no more work to a lane whose thread has stalled. */
-    public void retire() {
-        reads.assignments.retire(this);
+    /** Any thread: whether it has been relieved, and has nothing left to do. */
+    public boolean isClosed() {
+        return closed;
     }
 
-    /** Refuses whatever is still open. */
-    public void close() {
-        inbox.drain();
-        Failure closed = new Failure(Code.UNAVAILABLE, "the thread that had this read has been replaced");
-        Stream.of(waiting, woken, arrived).flatMap(Collection::stream).toList().forEach(task -> task.refuse(closed));
-        toReplica(this::retire);
-        flush();
+    LaneThread thread() {
+        return thread;
     }
 
-    /** The replica's thread: gives it work. {@code done} is called on the lane's. */
-    Task assign(Work work, Task.Sender sender, long deadlineAt, Consumer<Outcome> done) {
-        Task task = switch (work) {
-            case Work.Read read -> new ReadTask(this, read, sender, node.now(), deadlineAt, done);
-            case Inquiry inquiry -> new InquiryTask(this, inquiry, sender, node.now(), deadlineAt, done);
-        };
-        post(() -> add(task));
-        return task;
+    /** Any thread: the read that a step is in. */
+    @Nullable
+    OpenRead running() {
+        return running.getAcquire();
+    }
+
+    /** The replica's thread: takes the intake from this lane, if it is still in a step of that read. */
+    boolean relieve(OpenRead read) {
+        return running.compareAndSet(read, null);
     }
 
     /** Any thread. */
@@ -160,12 +159,7 @@ public final class Lane {
         inbox.post(letter);
     }
 
-    /** Any thread. */
-    boolean isRunning(Task task) {
-        return running.getAcquire() == task;
-    }
-
-    /** Has the replica's thread do something once this turn is over, so that a turn wakes it only once. */
+    /** Has the replica's thread do something once this turn is over. */
     void toReplica(Runnable letter) {
         outgoing.add(letter);
     }
@@ -190,10 +184,18 @@ public final class Lane {
         nextReviewAt = Math.min(nextReviewAt, task.reviewAt);
     }
 
-    void forget(Task task) {
-        count.setOpaque(count.getPlain() - 1);
+    void ended(Task task, Outcome outcome) {
         if (!waiting.isEmpty()) {
             waiting.remove(task);
+        }
+        if (task == stepping) {
+            pending = outcome;
+        } else if (stepping != null) {
+            throw new IllegalStateException("a step has ended a task other than its own");
+        } else if (!isRelieved()) {
+            intake.answer(task.read, outcome);
+        } else if (task.read == alone) {
+            intake.post(task.read, outcome);
         }
     }
 
@@ -220,55 +222,69 @@ public final class Lane {
                 group, deadlineAt, failure -> post(failure == null ? passed : () -> refused.accept(failure))));
     }
 
-    private void add(Task task) {
-        count.setOpaque(count.getPlain() + 1);
-        task.ready = true;
-        arrived.add(task);
-    }
-
-    private void flush() {
-        if (!outgoing.isEmpty()) {
-            List<Runnable> letters = outgoing;
-            outgoing = new ArrayList<>();
-            reads.post(() -> letters.forEach(Runnable::run));
-        }
-    }
-
     private boolean hasWork() {
-        return !woken.isEmpty() || !arrived.isEmpty();
+        return !woken.isEmpty() || (!isRelieved() && intake.hasQueue());
     }
 
-    /** A read is shed for how long it has queued, never for what it is, so a wide page fares as well as a narrow one. */
-    private void begin(Task task) {
-        boolean sheddable = !slow && task.work instanceof Work.Read;
-        if (sheddable && waiting.size() >= MOST_WAITING) {
-            task.refuse(
-                    new Failure(Code.OVERLOADED, "this node is too busy, with " + waiting.size() + " reads under way"));
-        } else if (sheddable && arrived.size() >= SHORT_QUEUE && now - task.arrivedAt > LONGEST_QUEUE_MICROS) {
-            task.refuse(
-                    new Failure(Code.OVERLOADED, "this node is too busy: the read has waited too long for a thread"));
-        } else {
-            run(task);
+    private @Nullable Task taskOf(@Nullable OpenRead read) {
+        if (read == null) {
+            return null;
         }
+        Task task = switch (read.work) {
+            case Work.Read _ -> new ReadTask(this, read);
+            case Inquiry inquiry -> new InquiryTask(this, read, inquiry);
+        };
+        read.task = task;
+        return task;
     }
 
-    private void run(Task task) {
+    /** Returns false if the step is not over. */
+    private boolean run(Task task) {
         task.ready = false;
         if (!task.isHere()) {
-            return;
+            return true;
         }
         if (now >= task.deadlineAt) {
-            task.refuse(task.lateness());
-            return;
+            refuseAsLate(task);
+            return true;
         }
-        task.steppedAt = now;
-        running.setRelease(task);
+        stepping = task;
+        running.setRelease(task.read);
         task.step();
-        running.setRelease(null);
-        if (!task.hasEnded()) {
+        if (thread.lingersIn(task.work.request())) {
+            return false;
+        }
+        endStep(task);
+        return true;
+    }
+
+    private void endStep(Task task) {
+        Outcome outcome = pending;
+        pending = null;
+        stepping = null;
+        leave(task.read);
+        if (outcome != null) {
+            ended(task, outcome);
+        } else {
             waiting.add(task);
             nextReviewAt = Math.min(nextReviewAt, task.reviewAt);
         }
+    }
+
+    /** A lane that has been relieved drops its other tasks, whose reads have begun again on the next. */
+    private void leave(OpenRead read) {
+        if (!running.compareAndSet(read, null)) {
+            alone = read;
+            waiting.stream()
+                    .filter(task -> task.read != read)
+                    .toList()
+                    .forEach(task -> task.end(new Outcome.Declined()));
+        }
+    }
+
+    private void refuseAsLate(Task task) {
+        Failure blame = reads.stalls.blame(task.read, now);
+        task.refuse(blame == null ? task.lateness() : blame);
     }
 
     private void review() {
@@ -277,7 +293,7 @@ public final class Lane {
             if (task.reviewAt > now) {
                 nextReviewAt = Math.min(nextReviewAt, task.reviewAt);
             } else if (now >= task.deadlineAt) {
-                task.refuse(task.lateness());
+                refuseAsLate(task);
             } else {
                 reviewIn(task, Task.PATIENCE_MICROS);
                 task.review();
@@ -285,7 +301,7 @@ public final class Lane {
         }
     }
 
-    private long clock() {
+    long clock() {
         return node.host().monotonicMicros();
     }
 }

@@ -13,6 +13,7 @@ import dev.stillframe.core.reads.chain.Extras;
 import dev.stillframe.core.reads.chain.GroupState;
 import dev.stillframe.core.reads.chain.Lookup;
 import dev.stillframe.core.reads.chain.Question;
+import dev.stillframe.core.reads.chain.ScannedRows;
 import dev.stillframe.core.reads.chain.Source;
 import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.reads.fetch.Errand;
@@ -57,7 +58,8 @@ final class LaneSource implements Source {
     private final ArrayDeque<Loan> loans = new ArrayDeque<>();
     private @Nullable Catalog lastCatalog;
     private long forgetAt = Long.MAX_VALUE;
-    private List<Errand> gathering = new ArrayList<>();
+    private final List<Errand> gathering = new ArrayList<>();
+    private long remoteLookups;
 
     LaneSource(Lane lane, Cursor cursor) {
         this.lane = lane;
@@ -95,15 +97,25 @@ final class LaneSource implements Source {
     }
 
     @Override
-    public @Nullable List<Entry> scan(int group, Range range, long frame, long maxBytes) {
-        List<Entry> rows = cursor.scan(group, range, frame, maxBytes);
-        Loan loan = rows == null ? loanOf(group, frame) : null;
-        return loan == null ? rows : range.scan(loan.state(), maxBytes);
+    public boolean scan(int group, Range range, long frame, long maxBytes, ScannedRows into) {
+        if (cursor.scan(group, range, frame, maxBytes, into)) {
+            return true;
+        }
+        List<Entry> lent = scanOnLoan(group, range, frame, maxBytes);
+        if (lent != null) {
+            into.set(lent);
+        }
+        return lent != null;
     }
 
     @Override
     public void expect(int group, byte[] key, int length) {
         cursor.expect(group, key, length);
+    }
+
+    @Override
+    public void expectScan(int group, byte[] key, int length) {
+        cursor.expectScan(group, key, length);
     }
 
     @Override
@@ -114,7 +126,15 @@ final class LaneSource implements Source {
     @Override
     public void fetch(Lookup lookup) {
         long sealed = cursor.sealed(lookup.group());
-        gather(lookup, settings.isReader() && sealed < lookup.frame() && lookup.frame() - sealed < LIVE_FEED_MICROS);
+        boolean awaitsFeed =
+                settings.isReader() && sealed < lookup.frame() && lookup.frame() - sealed < LIVE_FEED_MICROS;
+        remoteLookups += awaitsFeed || lookup.group() == settings.group() ? 0 : 1;
+        gather(lookup, awaitsFeed);
+    }
+
+    /** How many lookups it has had that only another group could answer. */
+    long remoteLookups() {
+        return remoteLookups;
     }
 
     @Override
@@ -156,11 +176,9 @@ final class LaneSource implements Source {
 
     /** Ends a turn: sends the misses of all its chains, one batch for each group. Returns when it needs another. */
     long flush(long now) {
-        if (!gathering.isEmpty()) {
-            List<Errand> errands = gathering;
-            gathering = new ArrayList<>();
-            lane.toReplica(() -> errands.forEach(reads.fetches::start));
-        }
+        gathering.removeIf(Errand::prune);
+        gathering.forEach(reads::fetch);
+        gathering.clear();
         if (now >= forgetAt) {
             if (lastCatalog != null && lastCatalog != reads.catalogs.latest()) {
                 lane.chains.forgetCode();
@@ -234,7 +252,9 @@ final class LaneSource implements Source {
     private void lookAgain(Lookup lookup) {
         long height = cursor.heightAt(lookup.group(), lookup.frame());
         if (height >= 0 && lookup.scans()) {
-            List<Entry> rows = scan(lookup.group(), lookup.range(), lookup.frame(), lookup.maxBytes());
+            List<Entry> held = cursor.scan(lookup.group(), lookup.range(), lookup.frame(), lookup.maxBytes());
+            List<Entry> rows =
+                    held != null ? held : scanOnLoan(lookup.group(), lookup.range(), lookup.frame(), lookup.maxBytes());
             if (rows != null) {
                 lookup.fill(rows, height, Topology.NO_NODE);
             }
@@ -257,6 +277,11 @@ final class LaneSource implements Source {
                 }
             }
         }
+    }
+
+    private @Nullable List<Entry> scanOnLoan(int group, Range range, long frame, long maxBytes) {
+        Loan loan = loanOf(group, frame);
+        return loan == null ? null : range.scan(loan.state(), maxBytes);
     }
 
     private @Nullable Decoder findOnLoan(int group, byte[] key, int length, long frame) {

@@ -24,6 +24,11 @@ final class Mailbox {
         }
     }
 
+    /** Until it is drained, no more letters will wake the owner. */
+    boolean hasLetters() {
+        return woken.get();
+    }
+
     /** Runs what has come, on the owner's thread. */
     void drain() {
         if (woken.get()) {

@@ -1,6 +1,7 @@
 package dev.stillframe.core.reads.read;
 
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.reads.chain.Chain;
@@ -9,6 +10,7 @@ import dev.stillframe.core.reads.chain.Extras;
 import dev.stillframe.core.reads.chain.Footprint;
 import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.reads.chain.Trail;
+import dev.stillframe.core.reads.fetch.FetchBudget;
 import dev.stillframe.core.reads.proof.Proven;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -22,7 +24,6 @@ import dev.stillframe.core.runtime.frame.Choice;
 import dev.stillframe.core.runtime.frame.Verdict;
 import dev.stillframe.core.runtime.metrics.Counter;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +34,20 @@ final class ReadTask extends Task {
     /** How long a read waits for this node to vouch for a frame, which is about what an election takes. */
     private static final long FRAME_PATIENCE_MICROS = 500_000;
 
+    private static final long SECOND_TRY_MICROS = 15_000;
+    private static final int MOST_DEFERRALS = 4;
+
     /** Parsed, an argument can take this many times the room of its JSON. */
     private static final int PARSED_PER_ARGUMENT_BYTE = 7;
 
     private static final int SMALL_ARGUMENT_BYTES = 1024;
+
+    private static final Failure NO_TIME_TO_FETCH = new Failure(
+            Code.OVERLOADED,
+            "this node lacks the read's rows, and is fetching as many as it can: try a reader that is ready");
+
+    private static final Failure NO_ROOM_TO_WAIT =
+            new Failure(Code.OVERLOADED, "this node has too many reads that wait for a frame");
 
     /** What this node is doing about it. */
     private enum State {
@@ -48,6 +59,8 @@ final class ReadTask extends Task {
         /** Its {@link #verdict} has come back. */
         JUDGED,
         RUNNING,
+        /** It found no room to fetch, and will run again at its next review. */
+        DEFERRED,
         /** Its answer waits for a proof, or the work is on a slow lane. */
         HANDED_ON,
         /** It cannot be served here, and {@link #response} says why. Another node still has it. */
@@ -69,14 +82,21 @@ final class ReadTask extends Task {
     private @Nullable PaidRounds rounds;
     private boolean fresh;
     private boolean movedOn;
+    private int deferrals;
+    /** Set once the {@link FetchBudget} has let it in. */
+    private long deposit = FetchBudget.REFUSED;
+
+    private long admittedAt;
+    /** Whether, on a stand-in, it has met a group that does not answer. */
+    private boolean troubled;
 
     /** Whether it has been offered to another node because it was stuck here, and whether that offer is still open. */
     private boolean offered;
 
     private boolean offerOpen;
 
-    ReadTask(Lane lane, Work.Read work, Sender sender, long arrivedAt, long deadlineAt, Consumer<Outcome> done) {
-        super(lane, work, sender, arrivedAt, deadlineAt, done);
+    ReadTask(Lane lane, OpenRead read) {
+        super(lane, read);
         this.reads = lane.reads;
         this.request = work.request();
     }
@@ -89,7 +109,7 @@ final class ReadTask extends Task {
                 case AT_READER -> begin(isFresh());
                 case JUDGED -> follow(verdict);
                 case RUNNING -> advance();
-                case AWAITING_FRAME, HANDED_ON, UNAVAILABLE -> {}
+                case AWAITING_FRAME, DEFERRED, HANDED_ON, UNAVAILABLE -> {}
             }
         } catch (Refusal e) {
             refuse(e.failure());
@@ -160,14 +180,72 @@ final class ReadTask extends Task {
 
     private void advance() throws Refusal {
         Chain running = chain();
+        long lookups = lane.source.remoteLookups();
         switch (running.advance()) {
-            case WAITING -> {}
+            case WAITING -> {
+                if (!payForFetches(lane.source.remoteLookups() > lookups)) {
+                    deferOrShed();
+                }
+            }
             case ENDED -> ended(running);
             case TOO_LONG -> {
                 state = State.HANDED_ON;
                 handToSlowLane();
             }
         }
+    }
+
+    /** Returns whether it may go on. A replicated read is no fallback, and its consensus rounds ration it. */
+    private boolean payForFetches(boolean fetches) {
+        if (!fetches || rounds != null || troubled) {
+            return true;
+        }
+        FetchBudget budget = reads.fetches.budget();
+        if (meetsTrouble()) {
+            return budget.admitToTroubledGroup(lane.now());
+        }
+        if (deposit == FetchBudget.REFUSED) {
+            admittedAt = lane.now();
+            deposit = budget.admit(admittedAt);
+        }
+        if (deposit != FetchBudget.REFUSED && budget.isStandIn()) {
+            long now = lane.clock();
+            budget.spend(now - lane.now(), now);
+        }
+        return deposit != FetchBudget.REFUSED;
+    }
+
+    /** If it does, it gets its deposit back, since its lateness says nothing of the groups that answer. */
+    private boolean meetsTrouble() {
+        FetchBudget budget = reads.fetches.budget();
+        troubled |= budget.isStandIn() && chain().hasEntered(group -> reads.fetches.isDown(group, lane.now()));
+        if (troubled && deposit != FetchBudget.REFUSED) {
+            budget.giveBack(deposit, lane.now());
+            deposit = FetchBudget.REFUSED;
+        }
+        return troubled;
+    }
+
+    private void deferOrShed() {
+        FetchBudget budget = reads.fetches.budget();
+        // A burst gets in by parts, each when the one before has given back its deposits.
+        boolean mayWait =
+                deferrals == 0 ? budget.allowsSecondTry(lane.now()) : deferrals < MOST_DEFERRALS && budget.isPrompt();
+        if (!mayWait) {
+            shed(NO_TIME_TO_FETCH);
+            return;
+        }
+        closeChain();
+        deferrals++;
+        troubled = false;
+        state = State.DEFERRED;
+        lane.reviewIn(this, SECOND_TRY_MICROS);
+    }
+
+    /** For want of room in a fallback. A peer may know a node that needs none. */
+    private void shed(Failure why) {
+        reads.node.counters().increment(Counter.FALLBACKS_REFUSED);
+        end(sender == Sender.PEER ? new Outcome.Declined() : Outcome.refused(why));
     }
 
     private void ended(Chain ran) throws Refusal {
@@ -196,17 +274,18 @@ final class ReadTask extends Task {
 
     private Response responseOf(Chain ran) throws Refusal {
         Failure failure = ran.failure();
-        Json.Writer position =
+        JsonOutput.Text position =
                 out -> lane.tokens.writeJson(ran.heights(), ran.terms().frame(), out);
         if (failure != null) {
             return failure.wasThrown() ? failure.at(position) : failure;
         }
         return new Answer(ran.toJson(out -> {
             position.write(out);
-            out.writeNumberField("sub_reads", ran.subReads());
+            out.bare(",\"sub_reads\":");
+            out.number(ran.subReads());
             if (request.trace()) {
-                out.writeFieldName("trace");
-                ran.writeTrace(request.traceparent(), out);
+                out.bare(",\"trace\":");
+                out.write(Json.value(trace -> ran.writeTrace(request.traceparent(), trace)));
             }
         }));
     }
@@ -221,7 +300,8 @@ final class ReadTask extends Task {
             lane.learn(request, replied);
         }
         if (request.proof() && replied.response() instanceof Answer answer) {
-            Proven proven = new Proven(request, ran.terms(), ran.heights(), ran.readings(), answer);
+            Runnable runAgain = movedOn ? null : () -> lane.post(this::proveLaterFrame);
+            Proven proven = new Proven(request, ran.terms(), ran.heights(), ran.readings(), answer, runAgain);
             state = State.HANDED_ON;
             reviewAt = Long.MAX_VALUE;
             lane.toReplica(() ->
@@ -229,6 +309,20 @@ final class ReadTask extends Task {
         } else {
             end(replied);
         }
+    }
+
+    /** The rows were at hand here, but their frame has left the windows of those who must sign for them. */
+    private void proveLaterFrame() {
+        movedOn = true;
+        var _ = choice().moveOn();
+        runAgain();
+    }
+
+    private void runAgain() {
+        verdict = Verdict.RUN;
+        state = State.JUDGED;
+        lane.reviewIn(this, PATIENCE_MICROS);
+        wake();
     }
 
     private void proved(Response proved, int onlyGroup) {
@@ -243,21 +337,31 @@ final class ReadTask extends Task {
         Choice waiting = choice();
         long untilMicros = fresh ? deadlineAt : Math.min(deadlineAt, lane.now() + FRAME_PATIENCE_MICROS);
         state = State.AWAITING_FRAME;
-        lane.toReplica(() -> reads.frames.await(
-                waiting,
-                untilMicros,
-                judged -> lane.post(() -> {
-                    verdict = judged;
-                    state = State.JUDGED;
-                    wake();
-                })));
+        lane.toReplica(() -> {
+            if (reads.frames.count() < Reads.MOST_AWAITING_FRAMES) {
+                reads.frames.await(waiting, untilMicros, judged -> lane.post(() -> judged(judged)));
+            } else {
+                lane.post(() -> shed(NO_ROOM_TO_WAIT));
+            }
+        });
         if (!reads.frames.isPrompt()) {
             lookElsewhere();
         }
     }
 
+    private void judged(Verdict judged) {
+        verdict = judged;
+        state = State.JUDGED;
+        wake();
+    }
+
     @Override
     void review() {
+        if (state == State.RUNNING) {
+            var _ = meetsTrouble();
+        } else if (state == State.DEFERRED) {
+            runAgain();
+        }
         if (state == State.AWAITING_FRAME || (state == State.RUNNING && isStuck(chain()))) {
             lookElsewhere();
         }
@@ -328,6 +432,10 @@ final class ReadTask extends Task {
     @Override
     void release() {
         closeChain();
+        if (deposit != FetchBudget.REFUSED) {
+            reads.fetches.budget().settle(deposit, admittedAt, lane.now());
+            deposit = FetchBudget.REFUSED;
+        }
         if (argumentMemory != null) {
             argumentMemory.release();
         }

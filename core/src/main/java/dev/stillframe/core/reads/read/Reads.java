@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.read;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.reads.chain.Footprint;
+import dev.stillframe.core.reads.fetch.Errand;
 import dev.stillframe.core.reads.fetch.Fetches;
 import dev.stillframe.core.reads.fetch.OwnRows;
 import dev.stillframe.core.reads.proof.Proofs;
@@ -17,7 +18,10 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The replica's side of a node's reads: what its lanes share, and what they ask of it. Only its thread calls this. */
@@ -26,6 +30,7 @@ public final class Reads {
      * What reads need of the rest of a node.
      *
      * @param own null on a node that has no group
+     * @param isFilled whether the store holds what it should
      */
     public record Parts(
             Store store,
@@ -34,7 +39,8 @@ public final class Reads {
             Catalogs catalogs,
             Barriers barriers,
             Proofs proofs,
-            @Nullable OwnRows own) {}
+            @Nullable OwnRows own,
+            BooleanSupplier isFilled) {}
 
     /** All that reads need of updates, which are built on them. */
     @FunctionalInterface
@@ -42,6 +48,9 @@ public final class Reads {
         /** Has a group commit a block, and gives null or why it did not. */
         void pass(int group, long deadlineAt, Consumer<@Nullable Failure> done);
     }
+
+    /** The replica's thread looks at each of them in every turn. */
+    static final int MOST_AWAITING_FRAMES = 1024;
 
     /** An offer to another node costs this much credit. Each read that is stuck earns 1, and an offer that helped twice its cost. */
     private static final int OFFER_COST = 16;
@@ -63,9 +72,11 @@ public final class Reads {
     final Fetches fetches;
     final Catalogs catalogs;
     final Footprint footprint;
+    final StalledCalls stalls = new StalledCalls();
 
     final Proofs proofs;
     final Assignments assignments;
+    final Watchdog watchdog;
     final Rehearsal rehearsal;
     final Barriers barriers;
     private final RelayTargets targets;
@@ -73,6 +84,10 @@ public final class Reads {
     private final RelayServer server;
     private final Inquiries inquiries;
     private final Mailbox mailbox;
+
+    /** Lanes' errands for other groups. They lie here until a round can take them, and so wake this thread once a round. */
+    private final Mailbox errands;
+
     private final List<Loading> loading = new ArrayList<>();
     private volatile Runnable wake = () -> {};
 
@@ -92,20 +107,27 @@ public final class Reads {
         this.barriers = parts.barriers();
         this.footprint = new Footprint(node.settings().heapBytes());
         this.mailbox = new Mailbox(() -> wake.run());
+        this.errands = new Mailbox(() -> wake.run());
         this.assignments = new Assignments(node);
+        this.watchdog = new Watchdog(node, stalls);
         this.rehearsal = new Rehearsal(node, assignments);
         this.targets = new RelayTargets(node);
         this.relays = new Relays(node, targets);
-        this.server = new RelayServer(node, frames, parts.own(), assignments, rehearsal);
+        this.server = new RelayServer(
+                node,
+                parts.own(),
+                assignments,
+                () -> frames.isPrompt() && parts.isFilled().getAsBoolean() && !rehearsal.isUnderWay());
         this.inquiries = new Inquiries(this);
     }
 
-    /** Any thread may call the two wakers, which must only ask for a turn. */
-    public Lane openLane(boolean slow, Runnable wakeLane, Runnable wakeReplica) {
+    /** Starts a lane. {@code threads} makes its thread, and one for each lane that takes its place. */
+    public Intake openIntake(boolean slow, Function<Lane, LaneThread> threads, Runnable wakeReplica) {
         wake = wakeReplica;
-        Lane lane = new Lane(this, slow, wakeLane);
-        assignments.add(lane);
-        return lane;
+        Intake intake = new Intake(this, slow, threads);
+        assignments.intakes().add(intake);
+        intake.startLane(null);
+        return intake;
     }
 
     /** Takes a client's read on the replica's thread. {@code done} is called there once, by the deadline. */
@@ -145,8 +167,8 @@ public final class Reads {
         fetches.checkLoans();
         if (code != catalogs.latest()) {
             code = catalogs.latest();
-            assignments.codeChanged();
-            assignments.lanes().forEach(lane -> lane.post(lane.chains::forgetCode));
+            watchdog.codeChanged();
+            assignments.intakes().stream().map(Intake::lane).forEach(lane -> lane.post(lane.chains::forgetCode));
         }
         if (ownLanes != null) {
             ownLanes.turn(mailbox);
@@ -155,9 +177,12 @@ public final class Reads {
         if (!loading.isEmpty()) {
             loading.removeIf(this::isOver);
         }
+        if (errands.hasLetters() && fetches.isRoundDue()) {
+            errands.drain();
+        }
         fetches.turn();
         relays.turn();
-        assignments.turn();
+        watchdog.turn();
         if (fetches.isBusy() && count() >= CROWD) {
             node.load().crowded(node.now());
         }
@@ -167,20 +192,19 @@ public final class Reads {
     public void flush() {
         if (inquiries.flush()) {
             relays.turn();
-            assignments.turn();
         }
     }
 
     /** The reads, and the pieces of work for others, that have no outcome yet. */
     public int count() {
-        return Math.max(
-                assignments.count(),
-                assignments.lanes().stream().mapToInt(Lane::count).sum());
+        return (int) sum(intake -> Math.max(intake.assigned, intake.count()));
     }
 
     public void gauges(BiConsumer<String, Long> gauge) {
         gauge.accept("open_reads", (long) count());
-        gauge.accept("open_long_reads", (long) assignments.longReads());
+        gauge.accept("open_long_reads", sum(intake -> intake.slow ? intake.assigned : 0));
+        gauge.accept("queued_reads", sum(intake -> intake.slow ? 0 : intake.queuedCount()));
+        gauge.accept("slow_reads", watchdog.relievedLanes());
         gauge.accept("open_relays", (long) relays.count());
         gauge.accept("open_fetches", (long) fetches.count());
     }
@@ -188,6 +212,11 @@ public final class Reads {
     /** Any thread: has the replica's thread do something in its next turn. */
     void post(Runnable letter) {
         mailbox.post(letter);
+    }
+
+    /** Any thread. */
+    void fetch(Errand errand) {
+        (fetches.needsRound(errand) ? errands : mailbox).post(() -> fetches.start(errand));
     }
 
     /** Any thread: whether this node leaves reads to the readers, and one of those may be well. */
@@ -250,8 +279,12 @@ public final class Reads {
         return true;
     }
 
+    private long sum(ToLongFunction<Intake> each) {
+        return assignments.intakes().stream().mapToLong(each).sum();
+    }
+
     private void ensureLanes() {
-        if (ownLanes == null && !assignments.hasHadLanes()) {
+        if (ownLanes == null && assignments.intakes().isEmpty()) {
             ownLanes = new OwnLanes(this);
         }
     }

@@ -12,6 +12,15 @@ public record Relay(long id, long allowedMicros, @Nullable Work work) implements
         return new Relay(in.i64(), in.varint(), in.bool() ? Work.read(in) : null);
     }
 
+    /** Asks whether a node is ready for work. If so, it answers as if this work went on. */
+    static Relay probe(long id) {
+        return new Relay(id, 1, null);
+    }
+
+    boolean isProbe() {
+        return work == null && allowedMicros > 0;
+    }
+
     @Override
     public Tag tag() {
         return Tag.RELAY;

@@ -2,6 +2,7 @@ package dev.stillframe.core.reads.read;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.runtime.node.Peers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
 
-/** Which nodes this one sends its work to. Soft state: being wrong costs time only. */
+/** The nodes that this one may send its work to, and how busy each is. {@link Peers} knows which are well. */
 final class RelayTargets {
     /** The nodes to try for one piece of work. */
     @FunctionalInterface
@@ -41,11 +42,14 @@ final class RelayTargets {
 
     private static final int MOST_READERS = 2;
     private static final int MOST_OTHERS = 4;
+    private static final int MOST_VOTERS = 3;
+
+    /** Where there are readers, one more voter is given its first page in this time, after the first few. */
+    private static final long RECRUIT_MICROS = 2_000_000;
 
     private final Node node;
     private final int[] underWay;
     private final long[] restsUntil;
-    private final BitSet silent = new BitSet();
 
     /** The silent readers that some work would have gone to. */
     private final BitSet missed = new BitSet();
@@ -55,8 +59,11 @@ final class RelayTargets {
     /** When each was last taken for silent though its link was up. */
     private final long[] doubtedAt;
 
+    /** The voters that have been given work. */
+    private final BitSet recruits = new BitSet();
+
+    private long recruitAt = Long.MIN_VALUE;
     private long waryUntil;
-    private int turn;
     private volatile long readersRestUntil;
 
     RelayTargets(Node node) {
@@ -77,11 +84,11 @@ final class RelayTargets {
         return limited(MOST_READERS, this::bestReader);
     }
 
-    /** Nodes that are unlikely to share this one's trouble: the readers, and then replicas of each other group in turn. */
+    /** Nodes that are unlikely to share this one's trouble: the readers, and then a few voters of other groups. */
     Line others() {
         return limited(MOST_OTHERS, tried -> {
             int reader = bestReader(tried);
-            return reader != Topology.NO_NODE ? reader : nextVoter();
+            return reader != Topology.NO_NODE ? reader : nextVoter(tried);
         });
     }
 
@@ -101,8 +108,8 @@ final class RelayTargets {
     }
 
     void heard(int peer) {
-        if (silent.get(peer)) {
-            silent.clear(peer);
+        if (!node.peers().isWell(peer) && node.topology().isReader(peer)) {
+            node.peers().recovered(peer);
             restsUntil[peer] = 0;
             readersRestUntil = 0;
             if (doubtedAt[peer] != 0 && node.now() - doubtedAt[peer] < FALSE_ALARM_MICROS) {
@@ -127,10 +134,10 @@ final class RelayTargets {
     }
 
     void fellSilent(int peer, boolean mayBeAlive) {
-        if (!silent.get(peer)) {
+        if (node.peers().isWell(peer)) {
             doubtedAt[peer] = mayBeAlive ? node.now() : 0;
         }
-        silent.set(peer, node.topology().isReader(peer));
+        node.peers().failed(peer);
         rest(peer);
     }
 
@@ -155,7 +162,7 @@ final class RelayTargets {
             if (reader == node.self() || tried.contains(reader) || node.now() < restsUntil[reader]) {
                 continue;
             }
-            if (silent.get(reader)) {
+            if (!node.peers().isWell(reader)) {
                 missed.set(reader);
             } else if (best == Topology.NO_NODE || underWay[reader] + LOYALTY <= underWay[best]) {
                 best = reader;
@@ -167,32 +174,39 @@ final class RelayTargets {
         return best;
     }
 
-    /** A sibling only if there is no other group, since it is its own group that a node most often loses. */
-    private int nextVoter() {
+    /**
+     * Always the same few, since each that runs a page opens links to all of its groups. A sibling only if there is no other
+     * group, since it is its own group that a node most often loses. To a node that hears nothing every voter seems silent,
+     * so new ones are rationed, or it would set them all loading code and filling stores.
+     */
+    private int nextVoter(List<Integer> tried) {
         Topology topology = node.topology();
         List<Integer> groups = topology.groupNumbers();
-        int place = Math.max(0, groups.indexOf(node.group()));
-        for (int left = groups.size(); left > 0; left--) {
-            turn = (turn + 1) % groups.size();
-            int group = groups.get((place + turn) % groups.size());
-            int found = group == node.group() && groups.size() > 1 ? Topology.NO_NODE : restedReplica(group);
-            if (found != Topology.NO_NODE) {
-                return found;
+        int first = node.settings().hasGroup() ? groups.indexOf(node.group()) + 1 : node.self();
+        List<Integer> passed = new ArrayList<>(tried);
+        boolean recruiting = topology.readers().isEmpty() || node.now() >= recruitAt;
+        for (int left = MOST_VOTERS; left > 0; left--) {
+            int peer = node.peers().choose(groups.size() * topology.voting(), place -> {
+                int group = groups.get((first + place) % groups.size());
+                int voter = topology.node(group, (node.self() + place / groups.size()) % topology.voting());
+                boolean own = groups.size() > 1 ? group == node.group() : voter == node.self();
+                boolean barred = !recruiting && !recruits.get(voter);
+                return own || barred || passed.contains(voter) ? Topology.NO_NODE : voter;
+            });
+            if (peer == Topology.NO_NODE || restsUntil[peer] <= node.now()) {
+                recruit(peer);
+                return peer;
             }
+            passed.add(peer);
         }
         return Topology.NO_NODE;
     }
 
-    private int restedReplica(int group) {
-        List<Integer> nodes = node.topology().votersOf(group);
-        int best = Topology.NO_NODE;
-        for (int i = 0; i < nodes.size(); i++) {
-            int peer = nodes.get((node.self() + i) % nodes.size());
-            if (peer != node.self() && (best == Topology.NO_NODE || restsUntil[peer] < restsUntil[best])) {
-                best = peer;
-            }
+    private void recruit(int voter) {
+        if (voter != Topology.NO_NODE && !recruits.get(voter)) {
+            recruits.set(voter);
+            recruitAt = Math.max(recruitAt, node.now() - MOST_VOTERS * RECRUIT_MICROS) + RECRUIT_MICROS;
         }
-        return best != Topology.NO_NODE && restsUntil[best] <= node.now() ? best : Topology.NO_NODE;
     }
 
     private static Line limited(int most, ToIntFunction<List<Integer>> nextAfter) {

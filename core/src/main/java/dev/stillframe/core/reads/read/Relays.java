@@ -1,6 +1,7 @@
 package dev.stillframe.core.reads.read;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
@@ -80,9 +81,13 @@ final class Relays {
     }
 
     void receive(int from, Relayed relayed) {
-        targets.heard(from);
         Trip trip = trips.get(relayed.id());
         Outcome outcome = relayed.outcome();
+        // A reader that has just started is slow even to decline, so it gets no work yet. 0.2.0 declines every probe.
+        boolean unready = trip == null && outcome instanceof Outcome.Declined;
+        if (!unready || node.topology().version() < Version.THIRD) {
+            targets.heard(from);
+        }
         if (trip == null) {
             return;
         }
@@ -114,7 +119,7 @@ final class Relays {
             gathered.forEach(this::start);
             gathered.clear();
         }
-        targets.forEachToProbe(peer -> node.send(peer, new Relay(nextId++, 0, null)));
+        targets.forEachToProbe(peer -> node.send(peer, Relay.probe(nextId++)));
         if (trips.isEmpty() || !node.timers().isDue(nextDueAt)) {
             return;
         }

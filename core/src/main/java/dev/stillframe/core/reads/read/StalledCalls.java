@@ -1,49 +1,78 @@
 package dev.stillframe.core.reads.read;
 
-import dev.stillframe.core.runtime.call.Request;
-import java.util.ArrayList;
-import java.util.Arrays;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The calls that are still keeping the threads of retired lanes, of which the host allows only a few. */
+/**
+ * A node's one record of the reads that are keeping threads. While one runs its like is held back, so that a client that
+ * repeats a bad call costs the node one thread. The {@link Watchdog} writes it, and any thread may ask.
+ */
 final class StalledCalls {
-    static final long NOT_STALLED = -1;
+    /** A method's other arguments may be harmless, until this many have proved otherwise. */
+    static final int MOST_OF_ONE_METHOD = 3;
 
-    private record Stall(Lane lane, Request call, long since) {}
+    /** However short its deadline, a call is not blamed for less: a JVM's first reads load many classes. */
+    private static final long LEAST_BLAMED_MICROS = 750_000;
 
-    private final List<Stall> stalls = new ArrayList<>();
+    /** {@code cpuMicros} is what its thread has used on it. One that is given up is not expected to end soon. */
+    record Stall(Work work, long cpuMicros, boolean givenUp) {}
 
-    void add(Lane retired, long now) {
-        dropEnded();
-        Request call = retired.running();
-        if (call != null) {
-            stalls.add(new Stall(retired, call, now));
-        }
+    private volatile List<Stall> stalls = List.of();
+
+    /** Whether so much processor time shows that an idle core would hardly do for this read either. */
+    static boolean isTooMuchFor(OpenRead read, long cpuMicros) {
+        return cpuMicros >= Math.max(LEAST_BLAMED_MICROS, (read.deadlineAt - read.arrivedAt) / 4 * 3);
     }
 
-    /** For how long the very same call has been stalled. */
-    long microsOf(Request request, long now) {
-        if (stalls.isEmpty()) {
-            return NOT_STALLED;
+    void replace(List<Stall> current) {
+        stalls = List.copyOf(current);
+    }
+
+    boolean holds(Work work) {
+        List<Stall> known = stalls;
+        return !known.isEmpty()
+                && (known.stream().anyMatch(stall -> stall.work().isSameCall(work))
+                        || ofMethod(known, work).size() >= MOST_OF_ONE_METHOD);
+    }
+
+    /** For a read that is held or alone: why it must wait no longer, if it must not. */
+    @Nullable
+    Failure refusalOf(OpenRead read, long now) {
+        Failure blame = blame(read, now);
+        if (blame != null) {
+            return blame;
         }
-        dropEnded();
+        if (now >= read.deadlineAt) {
+            return new Failure(Code.DEADLINE, read.name() + " missed its deadline, waiting for a thread");
+        }
+        long stuck = ofMethod(stalls, read.work).stream().filter(Stall::givenUp).count();
+        return read.state == OpenRead.State.HELD && stuck >= MOST_OF_ONE_METHOD
+                ? new Failure(Code.OVERLOADED, stuck + " other calls of " + read.name() + " are stuck on this node")
+                : null;
+    }
+
+    /**
+     * The code that no client tries again, since it would stall the next node too. It takes processor time that this very
+     * call has used: neither a wait nor another call says anything about it.
+     */
+    @Nullable
+    Failure blame(OpenRead read, long now) {
         for (Stall stall : stalls) {
-            if (stall.call().service().equals(request.service())
-                    && stall.call().method().equals(request.method())
-                    && Arrays.equals(stall.call().argument(), request.argument())) {
-                return now - stall.since();
+            if (stall.work().isSameCall(read.work)
+                    && isTooMuchFor(read, stall.cpuMicros())
+                    && (stall.givenUp() || now >= read.deadlineAt)) {
+                return new Failure(
+                        Code.OVER_BUDGET,
+                        read.name() + " keeps a thread too long for its deadline: this call has kept a thread busy for "
+                                + stall.cpuMicros() / 1000 + " ms. Give it less to do at a time");
             }
         }
-        return NOT_STALLED;
+        return null;
     }
 
-    /** For when the code has changed, which may have been the fix. */
-    void forget() {
-        stalls.clear();
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private void dropEnded() {
-        stalls.removeIf(stall -> stall.lane().running() != stall.call());
+    private static List<Stall> ofMethod(List<Stall> stalls, Work work) {
+        return stalls.stream().filter(stall -> stall.work().isSameMethod(work)).toList();
     }
 }

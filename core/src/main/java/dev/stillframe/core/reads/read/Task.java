@@ -4,11 +4,8 @@ import dev.stillframe.core.reads.chain.Chain;
 import dev.stillframe.core.reads.chain.Extras;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.metrics.Counter;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** One piece of work on a lane, from its arrival until its outcome. It takes steps when the lane gives it a turn. */
+/** One piece of work on a lane, from its first step until its outcome. It takes steps when the lane gives it a turn. */
 abstract sealed class Task permits ReadTask, InquiryTask {
     /** Who has brought the work. */
     enum Sender {
@@ -24,14 +21,15 @@ abstract sealed class Task permits ReadTask, InquiryTask {
     /** How long work waits for a frame or a group before another node is given the chance. */
     static final long PATIENCE_MICROS = 100_000;
 
-    private static final long LEAST_STALL_MICROS = 100_000;
+    /** A slow lane that is merely busy gives its own verdict within this time of a deadline. */
+    private static final long GRACE_MICROS = 10_000;
 
     final Lane lane;
+    final OpenRead read;
     final Work work;
     final Sender sender;
     final long arrivedAt;
     final long deadlineAt;
-    private final Consumer<Outcome> done;
 
     /** When the lane looks at it next, if it is still open. */
     long reviewAt;
@@ -42,16 +40,13 @@ abstract sealed class Task permits ReadTask, InquiryTask {
     private boolean ended;
     private boolean handedOn;
 
-    /** When its last step began. Other threads read it, after the lane has published that it runs this task. */
-    long steppedAt;
-
-    Task(Lane lane, Work work, Sender sender, long arrivedAt, long deadlineAt, Consumer<Outcome> done) {
+    Task(Lane lane, OpenRead read) {
         this.lane = lane;
-        this.work = work;
-        this.sender = sender;
-        this.arrivedAt = arrivedAt;
-        this.deadlineAt = deadlineAt;
-        this.done = done;
+        this.read = read;
+        this.work = read.work;
+        this.sender = read.sender;
+        this.arrivedAt = read.arrivedAt;
+        this.deadlineAt = read.deadlineAt;
         this.reviewAt = Math.min(deadlineAt, arrivedAt + PATIENCE_MICROS);
     }
 
@@ -84,8 +79,7 @@ abstract sealed class Task permits ReadTask, InquiryTask {
         if (!ended) {
             ended = true;
             release();
-            lane.forget(this);
-            done.accept(outcome);
+            lane.ended(this, outcome);
         }
     }
 
@@ -106,22 +100,17 @@ abstract sealed class Task permits ReadTask, InquiryTask {
         return chain.trouble() != null || (sender == Sender.PEER && late && !chain.hasCallsAway());
     }
 
-    /** Has a slow lane do the work from its start, so that short reads need not wait behind it. That lane keeps the deadline. */
+    /** Has a slow lane do the work from its start, so that short reads need not wait behind it. */
     final void handToSlowLane() {
         handedOn = true;
         release();
-        reviewAt = Long.MAX_VALUE;
+        reviewAt = deadlineAt + GRACE_MICROS;
         Reads reads = lane.reads;
         reads.node.counters().increment(Counter.LONG_READS);
         lane.toReplica(() -> followedBy(
                 reads.assignments.assignSlow(work, sender, deadlineAt, outcome -> lane.post(() -> end(outcome)))));
     }
 
-    /** On the replica's thread: hears where to find the task that has taken this one's place. */
-    void followedBy(Supplier<@Nullable Task> successor) {}
-
-    /** Whether the step that it is in has taken most of the time that it was allowed. */
-    final boolean hasKeptItsThread(long now) {
-        return now - steppedAt >= Math.max(LEAST_STALL_MICROS, (deadlineAt - arrivedAt) / 2);
-    }
+    /** On the replica's thread: hears what has taken its place. */
+    void followedBy(OpenRead successor) {}
 }

@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.read;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.call.Request;
+import java.util.Arrays;
 
 /** What one node can have another's lanes do, or its replica's thread its own. */
 sealed interface Work permits Work.Read, Inquiry {
@@ -11,6 +12,24 @@ sealed interface Work permits Work.Read, Inquiry {
 
     /** Stands for it wherever a call must be named, as when it stalls a thread. */
     Request request();
+
+    default boolean isSameMethod(Work other) {
+        return request().service().equals(other.request().service())
+                && request().method().equals(other.request().method());
+    }
+
+    /** Whether it runs just what the other does. An inquiry is more than the first call, after which it is named. */
+    default boolean isSameCall(Work other) {
+        return switch (this) {
+            case Read(Request read) ->
+                other instanceof Read(Request theirs)
+                        && isSameMethod(other)
+                        && Arrays.equals(read.argument(), theirs.argument())
+                        && read.caller().equals(theirs.caller());
+            case Inquiry inquiry ->
+                other instanceof Inquiry theirs && inquiry.questions().equals(theirs.questions());
+        };
+    }
 
     static Work read(Decoder in) {
         return in.bool() ? new Read(Request.parse(in)) : Inquiry.read(in);

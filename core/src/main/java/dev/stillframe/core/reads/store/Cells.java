@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides a {@link Region} into cells, one for each leaf. A slab holds cells of one size, and goes back to the common
+ * Divides a {@link Region} into cells, for leaves and hash indexes. A slab holds cells of one size, and goes back to the common
  * pool when its last is freed.
  *
  * <p>Readers pin nothing. The generation rises before any freed cell is written again, so a reader that sees the same
@@ -23,12 +23,10 @@ final class Cells {
 
     static final int LARGEST_BYTES = 64 << 10;
     static final int USUAL_SLACK_BYTES = 8;
-    static final int TOUCHED_LINES = 10;
 
     private static final int UNIT_SHIFT = 4;
     private static final int LEAST_SLAB_BYTES = 4 << 10;
     private static final int MOST_SLAB_BYTES = 4 * LARGEST_BYTES;
-    private static final int LINE_BYTES = 64;
 
     /** The cells of one size. */
     private static final class Size {
@@ -65,7 +63,7 @@ final class Cells {
         this.mostCellBytes = Math.max(LEAST_SLAB_BYTES, slabBytes / 4);
         this.cellBytes = new int[(int) (Math.clamp(bytes, 2L * slabBytes, MOST_BYTES) >> slabShift)];
         this.slabs = new Slab[cellBytes.length];
-        this.sizes = new Size[(mostCellBytes >> UNIT_SHIFT) + 1];
+        this.sizes = new Size[(slabBytes >> UNIT_SHIFT) + 1];
         this.region = new Region((long) slabs.length << slabShift);
         // The first slab stays unused, so that no cell has the address NONE.
         takenSlabs.set(takenSlabCount++);
@@ -111,6 +109,10 @@ final class Cells {
         return (long) takenSlabCount << slabShift;
     }
 
+    int bytesPerSlab() {
+        return 1 << slabShift;
+    }
+
     int mostCellBytes() {
         return mostCellBytes;
     }
@@ -132,40 +134,71 @@ final class Cells {
         VarHandle.storeStoreFence();
     }
 
+    /** Any number will do for a cell. */
     int sizeOf(int cell) {
-        return cellBytes[slabOf(cell)];
+        return cellBytes[Math.min(slabOf(cell), cellBytes.length - 1)];
     }
 
     /** Copies a cell, which may have been freed, to the start of a buffer of {@link #mostCellBytes}. */
     void read(int cell, byte[] into) {
-        MemorySegment memory = region.memory();
         long offset = offsetOf(cell);
-        int length = (int) Math.min(sizeOf(cell), memory.byteSize() - offset);
-        MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, into, 0, length);
+        long length =
+                Math.min(Math.min(sizeOf(cell), mostCellBytes), region.memory().byteSize() - offset);
+        read(offset, into, 0, (int) length);
+    }
+
+    /** Copies a part of what is or once was a cell. */
+    void read(long offset, byte[] into, int at, int length) {
+        MemorySegment.copy(region.memory(), ValueLayout.JAVA_BYTE, offset, into, at, length);
+    }
+
+    /** For what is read or changed in place. A reader takes this after the address that it will read. */
+    MemorySegment memory() {
+        return region.memory();
+    }
+
+    /** Loads a byte at each of some offsets, which may lie beyond the end. The result means nothing. */
+    int touch(long[] offsets, int count) {
+        MemorySegment memory = region.memory();
+        long last = memory.byteSize() - 1;
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += memory.get(ValueLayout.JAVA_BYTE, Math.min(offsets[i], last));
+        }
+        return sum;
     }
 
     /**
-     * Loads the first lines of some cells into the processor's cache. The result means nothing. The loop that loads does
-     * nothing else, so that as many misses as can be are under way at once.
-     *
-     * @param lines room for {@link #TOUCHED_LINES} offsets of each cell
+     * Takes a stretch of any bytes, and returns its first cell, or {@link #NONE} if there is no room in one piece. Its length
+     * is a power of two, or some slabs.
      */
-    int touch(int[] touched, int count, long[] lines) {
-        MemorySegment memory = region.memory();
-        int lineCount = 0;
-        for (int i = 0; i < count; i++) {
-            long offset = offsetOf(touched[i]);
-            long last = Math.min(offset + Math.max(1, sizeOf(touched[i])), memory.byteSize()) - 1;
-            for (int line = 0; line < TOUCHED_LINES; line++) {
-                lines[lineCount + line] = (offset & -LINE_BYTES) + (long) line * LINE_BYTES;
-            }
-            lineCount += (int) Math.min(last / LINE_BYTES - offset / LINE_BYTES + 1, TOUCHED_LINES);
+    int reserve(long length) {
+        if (length <= bytesPerSlab()) {
+            return allocate((int) length);
         }
-        int sum = 0;
-        for (int line = 0; line < lineCount; line++) {
-            sum += memory.get(ValueLayout.JAVA_BYTE, lines[line]);
+        int wanted = (int) (length >> slabShift);
+        int first = takenSlabs.nextClearBit(0);
+        for (int end; (end = takenSlabs.nextSetBit(first)) >= 0 && end - first < wanted; ) {
+            first = takenSlabs.nextClearBit(end);
         }
-        return sum;
+        if (takenSlabCount + wanted > mostSlabs
+                || first + wanted > slabs.length
+                || !region.growTo((long) (first + wanted) << slabShift)) {
+            return NONE;
+        }
+        for (int number = first; number < first + wanted; number++) {
+            Size size = size(bytesPerSlab());
+            size.current = openSlab(number, size, bytesPerSlab());
+            allocate(bytesPerSlab());
+        }
+        return cellAt((long) first << slabShift);
+    }
+
+    /** Takes back what was reserved. */
+    void free(int cell, long length) {
+        for (long done = 0; done < length; done += bytesPerSlab()) {
+            free(cellAt(offsetOf(cell) + done));
+        }
     }
 
     /** Stores some bytes, and returns their cell, or {@link #NONE} if there is no room. */
@@ -231,8 +264,15 @@ final class Cells {
             return -1;
         }
         int number = takenSlabs.nextClearBit(0);
+        if (!region.growTo((number + 1L) << slabShift)) {
+            mostSlabs = number;
+            return -1;
+        }
+        return openSlab(number, size, bytes);
+    }
+
+    private int openSlab(int number, Size size, int bytes) {
         touchedSlabs.set(number);
-        region.growTo((number + 1L) << slabShift);
         takenSlabs.set(number);
         takenSlabCount++;
         slabs[number] = new Slab();
@@ -260,7 +300,11 @@ final class Cells {
         return (int) (offsetOf(cell) >>> slabShift);
     }
 
-    private static long offsetOf(int cell) {
+    static int cellAt(long offset) {
+        return (int) (offset >>> UNIT_SHIFT);
+    }
+
+    static long offsetOf(int cell) {
         return Integer.toUnsignedLong(cell) << UNIT_SHIFT;
     }
 }

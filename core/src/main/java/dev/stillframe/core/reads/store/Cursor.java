@@ -2,6 +2,7 @@ package dev.stillframe.core.reads.store;
 
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,22 +26,33 @@ public final class Cursor {
     private static final int READS_PER_SCAN = 4;
 
     private static final int HINT_BITS = 9;
+    private static final int HASH_INDEXES = 1024;
 
     private final Store store;
     private final Cells cells;
     private final Position at;
+    private final HashReader hashes;
     private final RangeScan scan;
     private final Prefetch prefetch;
     private final Hint[] hints = new Hint[1 << HINT_BITS];
+
+    /** Those that it has lately used, which saves the way through their groups and tables. */
+    private final @Nullable HashIndex[] hashIndexes = new HashIndex[HASH_INDEXES];
+
     private int untilSample;
     private int length;
+
+    /** Whether the last row came by way of a hash index. */
+    private boolean hashed;
 
     Cursor(Store store) {
         this.store = store;
         this.cells = store.cells;
         this.at = new Position(cells);
-        this.scan = new RangeScan(cells, at);
-        this.prefetch = new Prefetch(cells);
+        Lines lines = new Lines(cells);
+        this.hashes = new HashReader(cells, at.leaf, lines);
+        this.scan = new RangeScan(cells, at, lines);
+        this.prefetch = new Prefetch(lines);
         Arrays.setAll(hints, _ -> new Hint());
     }
 
@@ -58,50 +70,89 @@ public final class Cursor {
 
     /** Looks for the row whose key is the start of an array. If it is found, its value lies in {@link #buffer}. */
     public Found find(int group, byte[] key, int keyLength, long frame) {
-        long id = Table.idOf(key, keyLength);
-        int skip = Table.prefixLength(id);
-        long word = Keys.word(key, keyLength, skip);
-        Hint hint = hintFor(id, word);
-        int generation = cells.generation();
-        if (untilSample > 0
-                && hint.holds(group, id, word, keyLength, generation, frame)
-                && at.leaf.load(hint.cell, generation)
-                && at.leaf.stamp() <= frame) {
-            int mark = at.leaf.search(key, keyLength, skip);
-            // A prefetch may have stopped a leaf too high, if their heads tie. That shows only as a missing row.
-            if (mark != Leaf.NO_ROW || at.leaf.compareFence(key, keyLength, skip) <= 0) {
-                untilSample--;
-                return found(mark, hint.whole);
-            }
+        HashIndex hash = hashOf(group, key, keyLength);
+        Found found = hash == null ? Found.UNKNOWN : hashes.find(hash, key, keyLength, frame);
+        hashed = found != Found.UNKNOWN;
+        if (hashed && untilSample > 0) {
+            untilSample--;
+            return found;
         }
-        return descend(group, key, keyLength, frame);
+        GroupRows rows = ask(group);
+        Table table = rows == null ? null : table(rows, key, keyLength, false);
+        return hashed || rows == null || table == null
+                ? found
+                : findInLeaves(group, rows, table, key, keyLength, frame);
     }
 
     /** Holds the value that was last found, until this cursor's next call. */
     public byte[] buffer() {
-        return at.leaf.bytes();
+        return hashed ? hashes.buffer() : at.leaf.bytes();
     }
 
     public int offset() {
-        return at.leaf.valueStart();
+        return hashed ? hashes.offset() : at.leaf.valueStart();
     }
 
     public int length() {
-        return length;
+        return hashed ? hashes.length() : length;
     }
 
     /** What {@link Range#scan} gives at a frame, or null if that is unknown. */
     public @Nullable List<Entry> scan(int group, Range range, long frame, long maxBytes) {
-        GroupRows rows = ask(group);
-        if (rows != null && range.isEmpty()) {
-            return rows.window.covers(frame) ? List.of() : null;
-        }
-        Table table = rows == null ? null : table(rows, range.from(), range.from().length, READS_PER_SCAN);
-        return rows == null || table == null ? null : scan.run(rows, table, range, frame, maxBytes);
+        List<Entry> rows = new ArrayList<>();
+        RowSink copier = (key, keyLength, value, offset, count) ->
+                rows.add(new Entry(Arrays.copyOf(key, keyLength), Arrays.copyOfRange(value, offset, offset + count)));
+        return scan(group, range, frame, maxBytes, copier) ? rows : null;
     }
 
-    /** Names a row that is likely to be read soon, or the start of a scan. The key is copied. */
+    /** Gives those rows straight from their leaves. If it returns false they are unknown, whatever the sink has had. */
+    public boolean scan(int group, Range range, long frame, long maxBytes, RowSink sink) {
+        GroupRows rows = ask(group);
+        if (rows != null && range.isEmpty()) {
+            return rows.window.covers(frame);
+        }
+        Table table = rows == null ? null : table(rows, range.from(), range.from().length, true);
+        return rows != null && table != null && scan.run(rows, table, range, frame, maxBytes, sink);
+    }
+
+    /** Names a row that is likely to be read soon. The key is copied. */
     public void expect(int group, byte[] key, int keyLength) {
+        HashIndex hash = hashOf(group, key, keyLength);
+        if (hash != null) {
+            hashes.expect(hash, key, keyLength);
+        } else {
+            expectLeaf(group, key, keyLength, false);
+        }
+    }
+
+    /** Names the key at which a scan is likely to start soon. */
+    public void expectScan(int group, byte[] key, int keyLength) {
+        expectLeaf(group, key, keyLength, true);
+    }
+
+    /** Brings the rows that are expected into the processor's cache, with their misses overlapping. */
+    public void prefetch() {
+        prefetch.run();
+        hashes.prefetch();
+    }
+
+    private @Nullable HashIndex hashOf(int group, byte[] key, int keyLength) {
+        long id = Table.idOf(key, keyLength);
+        int slot = ((int) id + group) & (HASH_INDEXES - 1);
+        HashIndex hash = hashIndexes[slot];
+        if (hash != null && hash.table == id && hash.group == group && !hash.isDropped()) {
+            return hash;
+        }
+        GroupRows rows = store.find(group);
+        Table table = rows == null ? null : rows.tables.get(id);
+        hash = table == null ? null : table.hash;
+        if (hash != null) {
+            hashIndexes[slot] = hash;
+        }
+        return hash;
+    }
+
+    private void expectLeaf(int group, byte[] key, int keyLength, boolean scans) {
         GroupRows rows = store.find(group);
         long id = Table.idOf(key, keyLength);
         Table table = rows == null ? null : rows.tables.get(id);
@@ -112,24 +163,34 @@ public final class Cursor {
         Window window = rows.window;
         Index index = table.indexFor(key, keyLength);
         long word = Keys.word(key, keyLength, Table.prefixLength(id));
-        Hint hint = hintFor(id, word);
-        if (index != null && !hint.holds(group, id, word, keyLength, generation, window.newest())) {
+        Hint hint = scans ? null : hintFor(id, word);
+        if (index == null || (hint != null && hint.holds(group, id, word, keyLength, generation, window.newest()))) {
+            return;
+        }
+        if (hint != null) {
             hint.begin(group, id, word, keyLength, generation, window, index);
-            prefetch.add(hint, index, word, key, keyLength);
         }
+        prefetch.add(hint, index, word, key, keyLength, scans);
     }
 
-    /** Brings the rows that are expected into the processor's cache, with their misses overlapping. */
-    public void prefetch() {
-        prefetch.run();
+    private Found findInLeaves(int group, GroupRows rows, Table table, byte[] key, int keyLength, long frame) {
+        int skip = Table.prefixLength(table.id());
+        long word = Keys.word(key, keyLength, skip);
+        Hint hint = hintFor(table.id(), word);
+        int generation = cells.generation();
+        if (hint.holds(group, table.id(), word, keyLength, generation, frame)
+                && at.leaf.load(hint.cell, generation)
+                && at.leaf.stamp() <= frame) {
+            int mark = at.leaf.search(key, keyLength, skip);
+            // A prefetch may have stopped a leaf too high, if their heads tie. That shows only as a missing row.
+            if (mark != Leaf.NO_ROW || at.leaf.compareFence(key, keyLength, skip) <= 0) {
+                return found(mark, hint.whole);
+            }
+        }
+        return descend(group, rows, table, key, keyLength, frame);
     }
 
-    private Found descend(int group, byte[] key, int keyLength, long frame) {
-        GroupRows rows = ask(group);
-        Table table = rows == null ? null : table(rows, key, keyLength, 1);
-        if (rows == null || table == null) {
-            return Found.UNKNOWN;
-        }
+    private Found descend(int group, GroupRows rows, Table table, byte[] key, int keyLength, long frame) {
         for (int tries = 0; tries < MOST_TRIES; tries++) {
             int generation = cells.generation();
             Window window = rows.window;
@@ -172,13 +233,16 @@ public final class Cursor {
         return rows;
     }
 
-    private @Nullable Table table(GroupRows rows, byte[] key, int keyLength, int reads) {
+    private @Nullable Table table(GroupRows rows, byte[] key, int keyLength, boolean scans) {
         long id = Table.idOf(key, keyLength);
         Table table = rows.tables.get(id);
         if (table == null) {
             rows.missedTable = id;
         } else if (--untilSample < 0 || table.sampledReads == 0) {
-            table.sampledReads += untilSample < 0 ? SAMPLE * reads : reads;
+            int times = untilSample < 0 ? SAMPLE : 1;
+            table.sampledReads += scans ? times * READS_PER_SCAN : times;
+            table.scanned |= scans;
+            table.sampledLookups += scans ? 0 : times;
             untilSample += untilSample < 0 ? SAMPLE : 0;
         }
         return table;

@@ -26,6 +26,7 @@ final class Editor {
     }
 
     private final Cells cells;
+    private final HashWriter hashWriter;
     private final Position at;
     private final Position probe;
     private final RowList old = new RowList();
@@ -38,11 +39,13 @@ final class Editor {
     private long oldStamp;
     private int oldPrevious;
     private int nextOld;
+    private int seeks;
     private byte @Nullable [] nextFence;
     private boolean knowsNextFence;
     private boolean appendedOnly;
 
-    Editor(Cells cells) {
+    Editor(Cells cells, HashWriter hashWriter) {
+        this.hashWriter = hashWriter;
         this.cells = cells;
         this.at = new Position(cells);
         this.probe = new Position(cells);
@@ -50,11 +53,19 @@ final class Editor {
 
     /** Sets or deletes a row from a stamp on. It may not show before {@link #flush}. */
     void change(Index target, Outcomes heard, long from, byte[] key, int length, int mark, byte[] value, int offset) {
-        if (target != index || from != stamp || !continues(target, key, length)) {
+        boolean continues = target == index && from == stamp && continues(target, key, length);
+        if (!continues) {
             flush();
-            if (target.isDropped()) {
-                return;
-            }
+        }
+        if (target.isDropped()) {
+            return;
+        }
+        HashIndex hash = hashOf(target);
+        if (hash != null) {
+            hashWriter.changed(hash, from, key, length, mark, value, offset);
+        }
+        if (!continues) {
+            seeks++;
             at.seek(target, key, length, cells.generation());
             oldStamp = at.leaf.stamp();
             oldPrevious = at.leaf.previous();
@@ -81,6 +92,13 @@ final class Editor {
                 && probe.leaf.search(key, length, target.prefix.length) != Leaf.NO_ROW;
     }
 
+    /** How many changes have needed another leaf since this was last called. */
+    int takeSeeks() {
+        int taken = seeks;
+        seeks = 0;
+        return taken;
+    }
+
     void flush() {
         Index target = index;
         if (target == null) {
@@ -96,9 +114,7 @@ final class Editor {
 
     /** Most changes give a row another value and leave its leaf small enough. The other rows need not be unpacked then. */
     private boolean patch(Index target, byte[] key, int length, int mark, byte[] value, int offset) {
-        int oldMark = at.leaf.search(key, length, target.prefix.length);
-        int growth = Leaf.valueLength(mark) - Leaf.valueLength(oldMark);
-        if (oldMark == Leaf.NO_ROW || (growth > 0 && at.leaf.rowBytes() + growth > Packer.MOST_ROW_BYTES)) {
+        if (at.leaf.search(key, length, target.prefix.length) == Leaf.NO_ROW || !at.leaf.hasRoomFor(mark)) {
             return false;
         }
         at.leaf.writeWith(mark, value, offset, patched);
@@ -125,12 +141,21 @@ final class Editor {
         }
         int cell = at.cell();
         target.replace(at, fences, stored);
+        HashIndex hash = hashOf(target);
+        for (int leaf = 0; hash != null && leaf < stored.length; leaf++) {
+            hashWriter.moved(hash, stamp, target.prefix, stored[leaf]);
+        }
         if (stamp > oldStamp) {
             heard.superseded(cell);
         } else {
             cells.free(cell);
         }
         return true;
+    }
+
+    private static @Nullable HashIndex hashOf(Index target) {
+        HashIndex hash = target.hash;
+        return hash != null && hash.isCleared() ? hash : null;
     }
 
     private void open(Index target) {
@@ -157,8 +182,7 @@ final class Editor {
             knowsNextFence = true;
             nextFence = null;
             if (probe.step(false)) {
-                probe.leaf.load(probe.cell());
-                nextFence = probe.leaf.fence(target.prefix);
+                nextFence = probe.fence(target);
             }
         }
         return nextFence == null || Arrays.compareUnsigned(key, 0, length, nextFence, 0, nextFence.length) < 0;

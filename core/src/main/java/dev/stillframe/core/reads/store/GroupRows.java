@@ -33,6 +33,8 @@ public final class GroupRows {
     volatile long missedTable = Table.NONE;
     volatile boolean asked;
 
+    final int number;
+
     private final Store store;
     private final Cells cells;
     private final Editor editor;
@@ -44,7 +46,8 @@ public final class GroupRows {
     /** The stamp of the block that is being applied, or else of the last. */
     private long now;
 
-    GroupRows(Store store) {
+    GroupRows(Store store, int number) {
+        this.number = number;
         this.store = store;
         this.cells = store.cells;
         this.editor = store.editor;
@@ -81,13 +84,19 @@ public final class GroupRows {
     /** Applies the next block to the rows that are held, and then lets lanes read at its stamp. */
     public void apply(long stamp, Changes changes) {
         now = stamp;
+        Changes.Cursor ahead = changes.cursor();
+        int count = 0;
         for (Changes.Cursor row = changes.cursor(); row.next(); ) {
+            if (count++ % Lookahead.ROWS == 0) {
+                store.lookahead.load(tables, ahead, count == 1);
+            }
             byte[] key = store.keyOf(row);
             int length = row.keyLength();
             Table table = table(Table.idOf(key, length));
             Index whole = table == null ? null : table.whole;
             Index hot = table == null ? null : table.hot;
-            if (whole != null && whole.covers(key, length)) {
+            if (table != null && whole != null && whole.covers(key, length)) {
+                table.changes++;
                 change(whole, stamp, key, row);
             } else {
                 store.recent.changed(key, length, stamp);
@@ -97,6 +106,7 @@ public final class GroupRows {
             }
         }
         editor.flush();
+        store.hashWriter.flush();
         window = window.with(stamp);
         store.makeRoom();
     }
@@ -192,6 +202,7 @@ public final class GroupRows {
     public void dropWhole(Table table) {
         Index index = table.whole;
         if (index != null) {
+            table.dropHash();
             table.whole = null;
             index.drop();
             // Its changes were not noted, so a row that was fetched before now may have missed one.
@@ -244,7 +255,7 @@ public final class GroupRows {
                 // The leaf after the one that went is spared, or the leaf before would take the keys of them all.
                 at.seek(hot, table.hand, table.hand.length, cells.generation());
             }
-            table.hand = at.step(false) ? fenceAt(at, hot) : table.prefix();
+            table.hand = at.step(false) ? at.fence(hot) : table.prefix();
         }
         if (hot.leaves() == 1) {
             dropHot(table);
@@ -255,11 +266,6 @@ public final class GroupRows {
         int gone = index.whole ? Editor.DELETE : Leaf.ABSENT;
         int mark = row.isDelete() ? gone : Store.markOf(row.valueLength(), store.mostValueBytes);
         editor.change(index, outcomes, stamp, key, row.keyLength(), mark, row.buffer(), row.valueOffset());
-    }
-
-    private static byte[] fenceAt(Position at, Index index) {
-        at.leaf.load(at.cell());
-        return at.leaf.fence(index.prefix);
     }
 
     private @Nullable Index emptyIndex(Table table, boolean whole, long stamp) {

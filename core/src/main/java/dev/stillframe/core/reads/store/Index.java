@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.store;
 
+import dev.stillframe.core.group.ledger.StateKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,9 +21,14 @@ final class Index {
     /** If so, it has every row below {@link #limit}. If not, it has some rows, and some keys that are known to have none. */
     final boolean whole;
 
+    /** What the writer keeps up with these leaves, once it is cleared. Lanes get it from the table when it is complete. */
+    @Nullable
+    HashIndex hash;
+
     private final Cells cells;
     private volatile Root root;
     private volatile byte @Nullable [] limit;
+    private volatile byte @Nullable [] lastKey;
     private long leaves;
     private long sizeBytes;
     private boolean dropped;
@@ -54,6 +60,17 @@ final class Index {
     boolean covers(byte[] key, int length) {
         byte[] end = limit;
         return end == null || Arrays.compareUnsigned(key, 0, length, end, 0, end.length) < 0;
+    }
+
+    /** A key that is above every row of the table, and still has its prefix. */
+    byte[] lastKey() {
+        byte[] key = lastKey;
+        if (key == null) {
+            key = Arrays.copyOf(prefix, StateKeys.MAX_BYTES + 2);
+            Arrays.fill(key, prefix.length, key.length, (byte) 0xFF);
+            lastKey = key;
+        }
+        return key;
     }
 
     long leaves() {

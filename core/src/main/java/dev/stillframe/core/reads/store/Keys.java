@@ -17,6 +17,39 @@ final class Keys {
         return (end * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - Byte.SIZE);
     }
 
+    /** The first word of some bytes, as {@link #word} gives it. Their array has at least a word more. */
+    static long head(byte[] bytes, int offset, int count) {
+        int halfShift = Math.min(count, Long.BYTES) * Byte.SIZE / 2;
+        return (long) LONG.get(bytes, offset) & ~(-1L >>> halfShift >>> halfShift);
+    }
+
+    /** Copies between arrays that both have at least a word more, and may overwrite that. */
+    static void copy(byte[] from, int offset, byte[] into, int at, int count) {
+        if (count <= Long.BYTES) {
+            LONG.set(into, at, (long) LONG.get(from, offset));
+        } else {
+            System.arraycopy(from, offset, into, at, count);
+        }
+    }
+
+    static void setWord(byte[] bytes, int offset, long word) {
+        LONG.set(bytes, offset, word);
+    }
+
+    static long hash(byte[] key, int length) {
+        long hash = length;
+        for (int from = 0; from < length; from += Long.BYTES) {
+            hash = mix(hash ^ word(key, length, from));
+        }
+        return hash;
+    }
+
+    /** Each bit of the number moves the result's upper half. */
+    static long mix(long number) {
+        long hash = (number ^ number >>> Integer.SIZE) * 0x9E3779B97F4A7C15L;
+        return (hash ^ hash >>> Integer.SIZE) * 0xBF58476D1CE4E5B9L;
+    }
+
     /** Whether some bytes of a key are those at an offset of an array, which has at least a word more. */
     static boolean match(byte[] key, int length, int from, int count, byte[] bytes, int offset) {
         if (count > Long.BYTES) {

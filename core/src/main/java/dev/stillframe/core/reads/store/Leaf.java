@@ -1,7 +1,6 @@
 package dev.stillframe.core.reads.store;
 
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.state.Entry;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -11,13 +10,16 @@ import java.util.Arrays;
  * One thread's copy of a leaf: the rows from its fence up to the next leaf's, as they stand from its stamp on.
  *
  * <pre>
- * stamp (8 bytes) | the cell of the version before (4) | the fence's length (2) | the stem's length (2) | count (1)
- * a tag for each row (1) | where each row ends (2) | fence | rows
+ * stamp (8 bytes) | the cell of the version before (4) | the fence's length (2) | the stem's length (2) | form, count (1)
+ * a tag for each row (1) | where each row ends, from the start of the first (2) | fence | rows
  * row: the length of the key after the stem | mark | that part of the key | value
  * </pre>
  *
  * The fence leaves out its table's prefix, and the stem is the start of it that every key shares. A tag is a hash of a
  * key, so that a lookup goes straight to its row. A row's two numbers are varints.
+ *
+ * <p>Those would double the size of small rows. So a <i>narrow</i> leaf, whose keys are of one length and whose rows all
+ * have values, leaves them out, and gives each end one byte. Its form is 1 more than the length of a key after the stem.
  */
 final class Leaf {
     // A mark is one of these two, or else FIRST_LENGTH plus the value's length.
@@ -34,6 +36,13 @@ final class Leaf {
     static final int HEADER_BYTES = 17;
     static final int SLOT_BYTES = 3;
 
+    /** The form of a leaf that is not narrow. */
+    static final int WIDE = 0;
+
+    static final int MOST_FORM = 7;
+    static final int MOST_NARROW_BYTES = 255;
+
+    private static final int FORM_SHIFT = 5;
     private static final int PREVIOUS = 8;
     private static final int FENCE_LENGTH = 12;
     private static final int STEM_LENGTH = 14;
@@ -45,6 +54,10 @@ final class Leaf {
 
     private final Cells cells;
     private byte[] bytes = {};
+    private int count;
+    private int form;
+    private int fenceStart;
+    private int rowsStart;
     private int position;
 
     // Of the row that was last opened. The position is then at its value.
@@ -56,15 +69,25 @@ final class Leaf {
         this.cells = cells;
     }
 
-    static void setShape(byte[] leaf, int start, int fenceLength, int stemLength, int count) {
+    static void setShape(byte[] leaf, int start, int fenceLength, int stemLength, int form, int count) {
         CHAR.set(leaf, start + FENCE_LENGTH, (char) fenceLength);
         CHAR.set(leaf, start + STEM_LENGTH, (char) stemLength);
-        leaf[start + COUNT] = (byte) count;
+        leaf[start + COUNT] = (byte) ((form << FORM_SHIFT) | count);
     }
 
     static void setSlot(byte[] leaf, int start, int row, int tag, int end) {
         leaf[start + HEADER_BYTES + row] = (byte) tag;
-        CHAR.set(leaf, start + HEADER_BYTES + leaf[start + COUNT] + 2 * row, (char) end);
+        int ends = start + HEADER_BYTES + countOf(leaf[start + COUNT]);
+        if (formOf(leaf[start + COUNT]) == WIDE) {
+            CHAR.set(leaf, ends + 2 * row, (char) end);
+        } else {
+            leaf[ends + row] = (byte) end;
+        }
+    }
+
+    /** Where the fence starts. */
+    static int headBytes(int form, int count) {
+        return HEADER_BYTES + count * (form == WIDE ? SLOT_BYTES : SLOT_BYTES - 1);
     }
 
     static void setVersion(byte[] leaf, int start, long stamp, int previous) {
@@ -88,6 +111,10 @@ final class Leaf {
             bytes = new byte[cells.mostCellBytes() + Long.BYTES];
         }
         cells.read(cell, bytes);
+        count = countOf(bytes[COUNT]);
+        form = formOf(bytes[COUNT]);
+        fenceStart = headBytes(form, count);
+        rowsStart = fenceStart + (char) CHAR.get(bytes, FENCE_LENGTH);
     }
 
     /** Steps back to the version that stood at a frame, and returns false if that is gone or was never here. */
@@ -117,21 +144,18 @@ final class Leaf {
     }
 
     int count() {
-        return bytes[COUNT];
-    }
-
-    /** The bytes of its rows and their slots. */
-    int rowBytes() {
-        return startOf(count()) - startOf(0) + SLOT_BYTES * count();
+        return count;
     }
 
     /** The order of the fence against a key, of which the first {@code skip} bytes are the table's prefix. */
     int compareFence(byte[] key, int length, int skip) {
-        return Arrays.compareUnsigned(bytes, fenceStart(), startOf(0), key, skip, length);
+        return compare(fenceStart, rowsStart - fenceStart, key, skip, length);
     }
 
     byte[] fence(byte[] prefix) {
-        return join(prefix, startOf(0) - fenceStart(), 0, 0);
+        byte[] key = Arrays.copyOf(prefix, prefix.length + rowsStart - fenceStart);
+        System.arraycopy(bytes, fenceStart, key, prefix.length, key.length - prefix.length);
+        return key;
     }
 
     /** Opens a key's row and returns its mark, or else {@link #NO_ROW}. */
@@ -141,35 +165,29 @@ final class Leaf {
         long tags = Keys.tag(key, 0, length) * EACH_BYTE;
         int likely = zeroBytes((long) LONG.get(bytes, HEADER_BYTES) ^ tags)
                 | zeroBytes((long) LONG.get(bytes, HEADER_BYTES + Long.BYTES) ^ tags) << Byte.SIZE;
-        for (likely &= (1 << count()) - 1; likely != 0; likely &= likely - 1) {
+        for (likely &= (1 << count) - 1; likely != 0; likely &= likely - 1) {
             open(Integer.numberOfTrailingZeros(likely));
             if (position - restStart == rest
                     && Keys.match(key, length, skip + stem, rest, bytes, restStart)
-                    && Keys.match(key, length, skip, stem, bytes, fenceStart())) {
+                    && Keys.match(key, length, skip, stem, bytes, fenceStart)) {
                 return mark;
             }
         }
         return NO_ROW;
     }
 
-    /** The first row that is not below a key, or else {@link #count}. The key need not have the table's prefix. */
-    int ceiling(byte[] prefix, byte[] key) {
-        int shared = prefix.length + stemLength();
-        int order = Arrays.compareUnsigned(prefix, 0, prefix.length, key, 0, Math.min(prefix.length, key.length));
-        if (order == 0) {
-            order = Arrays.compareUnsigned(
-                    bytes, fenceStart(), fenceStart() + stemLength(), key, prefix.length, Math.min(shared, key.length));
-        }
-        int low = order < 0 ? count() : 0;
-        int high = order > 0 ? 0 : count();
+    /** The first row that is not below a key of its table, or else {@link #count}. */
+    int ceiling(byte[] key, int length, int skip) {
+        int shared = skip + stemLength();
+        int order = compare(fenceStart, stemLength(), key, skip, Math.min(shared, length));
+        int low = order < 0 ? count : 0;
+        int high = order > 0 ? 0 : count;
         while (low < high) {
             int middle = (low + high) >>> 1;
             open(middle);
-            if (Arrays.compareUnsigned(bytes, restStart, position, key, shared, key.length) < 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
+            int below = compare(restStart, position - restStart, key, shared, length) >> 31;
+            low += (middle + 1 - low) & below;
+            high = middle + ((high - middle) & below);
         }
         return low;
     }
@@ -178,8 +196,8 @@ final class Leaf {
     int open(int number) {
         row = number;
         position = startOf(number);
-        int rest = varint();
-        mark = varint();
+        int rest = form == WIDE ? varint() : form - 1;
+        mark = form == WIDE ? varint() : FIRST_LENGTH + endOf(number) - position - rest;
         restStart = position;
         position += rest;
         return mark;
@@ -190,29 +208,47 @@ final class Leaf {
         return position;
     }
 
-    /** A copy of the open row. */
-    Entry entry(byte[] prefix) {
-        return new Entry(
-                join(prefix, stemLength(), restStart, position),
-                Arrays.copyOfRange(bytes, position, position + valueLength(mark)));
+    /** Writes what all of its keys start with, and returns how long that is. The array has a word to spare. */
+    int copyStem(byte[] prefix, byte[] key) {
+        System.arraycopy(prefix, 0, key, 0, prefix.length);
+        Keys.copy(bytes, fenceStart, key, prefix.length, stemLength());
+        return prefix.length + stemLength();
+    }
+
+    /** Writes the rest of the open row's key after the stem, and returns the key's length. */
+    int copyRest(byte[] key, int stemEnd) {
+        Keys.copy(bytes, restStart, key, stemEnd, position - restStart);
+        return stemEnd + position - restStart;
+    }
+
+    /** Whether the open row can have another mark, with the leaf keeping its form and staying small enough. */
+    boolean hasRoomFor(int newMark) {
+        int growth = valueLength(newMark) - valueLength(mark);
+        int rowBytes = startOf(count) - rowsStart + growth;
+        return form == WIDE
+                ? growth <= 0 || rowBytes + SLOT_BYTES * count <= Packer.MOST_ROW_BYTES
+                : newMark >= FIRST_LENGTH && rowBytes <= MOST_NARROW_BYTES;
     }
 
     /** Writes this leaf with another value for the open row. */
     void writeWith(int newMark, byte[] value, int offset, Encoder out) {
-        int oldEnd = startOf(row + 1);
-        out.truncate(0).raw(bytes, 0, startOf(row)).varint(position - restStart).varint(newMark);
+        int oldEnd = endOf(row);
+        out.truncate(0).raw(bytes, 0, startOf(row));
+        if (form == WIDE) {
+            out.varint(position - restStart).varint(newMark);
+        }
         out.raw(bytes, restStart, position - restStart).raw(value, offset, valueLength(newMark));
         int growth = out.size() - oldEnd;
-        out.raw(bytes, oldEnd, startOf(count()) - oldEnd);
-        for (int later = row; later < count(); later++) {
-            setSlot(out.buffer(), 0, later, bytes[HEADER_BYTES + later], startOf(later + 1) + growth);
+        out.raw(bytes, oldEnd, startOf(count) - oldEnd);
+        for (int later = row; growth != 0 && later < count; later++) {
+            setSlot(out.buffer(), 0, later, bytes[HEADER_BYTES + later], endOf(later) - rowsStart + growth);
         }
     }
 
     /** Puts every row in a list, in place of what that held. */
     void unpack(byte[] prefix, RowList rows) {
-        rows.start(prefix, bytes, fenceStart(), startOf(0) - fenceStart());
-        for (int number = 0; number < count(); number++) {
+        rows.start(prefix, bytes, fenceStart, rowsStart - fenceStart);
+        for (int number = 0; number < count; number++) {
             open(number);
             rows.addAfterLast(prefix.length + stemLength(), bytes, restStart, position - restStart, mark);
         }
@@ -224,11 +260,15 @@ final class Leaf {
         return (int) (((tops >>> 7) * 0x0102_0408_1020_4080L) >>> 56);
     }
 
-    private byte[] join(byte[] prefix, int ofFence, int from, int to) {
-        byte[] key = Arrays.copyOf(prefix, prefix.length + ofFence + to - from);
-        System.arraycopy(bytes, fenceStart(), key, prefix.length, ofFence);
-        System.arraycopy(bytes, from, key, prefix.length + ofFence, to - from);
-        return key;
+    /** The order of some of its bytes against a part of a key. Their first words nearly always decide. */
+    private int compare(int start, int length, byte[] key, int from, int to) {
+        int order = Long.compareUnsigned(Keys.head(bytes, start, length), Keys.word(key, to, from));
+        if (order != 0) {
+            return order;
+        }
+        return length <= Long.BYTES || to - from <= Long.BYTES
+                ? length - (to - from)
+                : Arrays.compareUnsigned(bytes, start, start + length, key, from, to);
     }
 
     private int varint() {
@@ -250,13 +290,20 @@ final class Leaf {
         return (char) CHAR.get(bytes, STEM_LENGTH);
     }
 
-    private int fenceStart() {
-        return HEADER_BYTES + SLOT_BYTES * count();
+    private int startOf(int number) {
+        return rowsStart + ((endOf(number - 1) - rowsStart) & ~((number - 1) >> 31));
     }
 
-    private int startOf(int number) {
-        int afterLast = (char) CHAR.get(bytes, HEADER_BYTES + count() + 2 * (number - 1));
-        int afterFence = fenceStart() + (char) CHAR.get(bytes, FENCE_LENGTH);
-        return afterLast + ((afterFence - afterLast) & ((number - 1) >> 31));
+    private int endOf(int number) {
+        int ends = HEADER_BYTES + count;
+        return rowsStart + (form == WIDE ? (char) CHAR.get(bytes, ends + 2 * number) : bytes[ends + number] & 0xFF);
+    }
+
+    private static int countOf(byte formAndCount) {
+        return formAndCount & ((1 << FORM_SHIFT) - 1);
+    }
+
+    private static int formOf(byte formAndCount) {
+        return (formAndCount & 0xFF) >> FORM_SHIFT;
     }
 }

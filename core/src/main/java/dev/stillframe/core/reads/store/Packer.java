@@ -94,14 +94,31 @@ final class Packer {
                         rows.bytes(), rows.keyStart(first), rows.keyStart(first) + rows.shared(first - 1, first) + 1);
         fences.add(fence);
         int stem = first == end ? skip : rows.sharedWith(end - 1, fence);
-        out.raw(BLANK, 0, Leaf.HEADER_BYTES + Leaf.SLOT_BYTES * (end - first)).raw(fence, skip, fence.length - skip);
-        Leaf.setShape(out.buffer(), start, fence.length - skip, stem - skip, end - first);
+        int form = formOf(rows, first, end, stem);
+        out.raw(BLANK, 0, Leaf.headBytes(form, end - first)).raw(fence, skip, fence.length - skip);
+        Leaf.setShape(out.buffer(), start, fence.length - skip, stem - skip, form, end - first);
+        int rowsStart = out.size();
         for (int row = first; row < end; row++) {
             int rest = rows.keyLength(row) - stem;
-            out.varint(rest).varint(rows.mark(row));
+            if (form == Leaf.WIDE) {
+                out.varint(rest).varint(rows.mark(row));
+            }
             out.raw(rows.bytes(), rows.keyStart(row) + stem, rest + Leaf.valueLength(rows.mark(row)));
             int tag = (int) Keys.tag(rows.bytes(), rows.keyStart(row), rows.keyLength(row));
-            Leaf.setSlot(out.buffer(), start, row - first, tag, out.size() - start);
+            Leaf.setSlot(out.buffer(), start, row - first, tag, out.size() - rowsStart);
         }
+    }
+
+    private static int formOf(RowList rows, int first, int end, int stem) {
+        if (first == end || rows.sizeBytes(first, end) - (end - first) * stem > Leaf.MOST_NARROW_BYTES) {
+            return Leaf.WIDE;
+        }
+        for (int row = first; row < end; row++) {
+            if (rows.keyLength(row) != rows.keyLength(first) || rows.mark(row) < Leaf.FIRST_LENGTH) {
+                return Leaf.WIDE;
+            }
+        }
+        int form = rows.keyLength(first) - stem + 1;
+        return form <= Leaf.MOST_FORM ? form : Leaf.WIDE;
     }
 }

@@ -56,6 +56,12 @@ final class Position {
         return leaf.load(loaded, generation);
     }
 
+    /** Loads the leaf here, and returns its fence. For the writer. */
+    byte[] fence(Index index) {
+        leaf.load(cell());
+        return leaf.fence(index.prefix);
+    }
+
     /** The cell that was last loaded. */
     int loaded() {
         return loaded;
@@ -76,6 +82,15 @@ final class Position {
         branch = taken.branch(branchPlace);
         leafPlace = backward ? branch.count() - 1 : 0;
         return true;
+    }
+
+    /** Brings this leaf and some of those that follow it in its branch into the processor's cache. */
+    void loadAhead(int leaves, boolean backward, Lines lines) {
+        int count = Math.min(leaves, backward ? leafPlace + 1 : branch().count() - leafPlace);
+        for (int i = 0; count > 1 && i < count; i++) {
+            lines.addCell(branch().number(backward ? leafPlace - i : leafPlace + i));
+        }
+        lines.load();
     }
 
     int cell() {

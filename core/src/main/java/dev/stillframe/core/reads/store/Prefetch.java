@@ -5,21 +5,21 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings many rows into the processor's cache, and leaves a {@link Hint} for each. Java has no prefetch, but the processor
+ * Brings many rows into the processor's cache, and leaves a {@link Hint} for each that has one. Java has no prefetch, but the processor
  * runs the loads of a short loop all at once, so the lookups go down the levels in step.
  */
 final class Prefetch {
     private static final int MOST_ROWS = 64;
     private static final byte[] NO_KEY = {};
 
-    private final Cells cells;
+    private final Lines lines;
     private final @Nullable Hint[] hints = new Hint[MOST_ROWS];
     private final @Nullable Branch[] branches = new Branch[MOST_ROWS];
     private final byte[][] keys = new byte[MOST_ROWS][];
     private final long[] words = new long[MOST_ROWS];
     private final @Nullable Root[] roots = new Root[MOST_ROWS];
     private final long[] heads = new long[MOST_ROWS];
-    private final long[] lines = new long[MOST_ROWS * Cells.TOUCHED_LINES];
+    private final boolean[] scans = new boolean[MOST_ROWS];
     private final int[] places = new int[MOST_ROWS];
 
     /** Keeps what was loaded, or the compiler would leave the loads out. */
@@ -27,18 +27,21 @@ final class Prefetch {
 
     private int count;
 
-    Prefetch(Cells cells) {
-        this.cells = cells;
+    Prefetch(Lines lines) {
+        this.lines = lines;
     }
 
-    void add(Hint hint, Index index, long word, byte[] key, int length) {
+    void add(@Nullable Hint hint, Index index, long word, byte[] key, int length, boolean scan) {
         Root root = index.root();
         hints[count] = hint;
         roots[count] = root;
         branches[count] = root.top();
         keys[count] = root.needsKeys() ? Arrays.copyOf(key, length) : NO_KEY;
         words[count] = word;
-        hint.row = count;
+        scans[count] = scan;
+        if (hint != null) {
+            hint.row = count;
+        }
         if (++count == MOST_ROWS) {
             run();
         }
@@ -54,13 +57,20 @@ final class Prefetch {
         }
         route();
         for (int i = 0; i < count; i++) {
+            if (scans[i] && places[i] + 1 < branch(i).count()) {
+                // Even a short scan ends in the next leaf as often as not.
+                lines.addCell(branch(i).number(places[i] + 1));
+            }
             places[i] = branch(i).number(places[i]);
+            lines.addCell(places[i]);
         }
-        loaded[0] = cells.touch(places, count, lines);
+        lines.load();
         for (int i = 0; i < count; i++) {
-            Hint hint = Objects.requireNonNull(hints[i]);
+            Hint hint = hints[i];
             // Another key may have taken the hint since.
-            hint.cell = hint.row == i ? places[i] : hint.cell;
+            if (hint != null && hint.row == i) {
+                hint.cell = places[i];
+            }
         }
         count = 0;
     }

@@ -53,10 +53,6 @@ final class RecentKeys {
     }
 
     private static int hash(byte[] key, int length) {
-        long hash = 0;
-        for (int i = 0; i < length; i++) {
-            hash = (hash + key[i]) * 0x9E3779B97F4A7C15L;
-        }
-        return (int) (hash >>> Integer.SIZE);
+        return (int) (Keys.hash(key, length) >>> Integer.SIZE);
     }
 }

@@ -10,12 +10,21 @@ import java.lang.invoke.MethodHandle;
 /**
  * The memory of a store, which is taken only as it is used. A large one is mapped from the system, with huge pages where
  * there are any: they spare a lookup its TLB miss, and let a killed process give back gigabytes, and so close its
- * sockets, in milliseconds. A small one is an array that grows.
+ * sockets, in milliseconds. It is made writable in steps, since {@code ulimit -d} and strict overcommit count every
+ * writable page, used or not. A small one is an array that grows.
  */
 final class Region {
     private static final long MOST_HEAP_BYTES = 8 << 20;
     private static final long HUGE_PAGE_BYTES = 2 << 20;
     private static final boolean LINUX = System.getProperty("os.name", "").equals("Linux");
+    private static final long STEP_BYTES = 16 * HUGE_PAGE_BYTES;
+
+    /** What the store leaves of a limit on the process, since the JVM ends if it is refused memory. */
+    private static final long HEADROOM_BYTES = 128 << 20;
+
+    private static final ValueLayout WORD = ValueLayout.JAVA_LONG;
+    private static final ValueLayout INT = ValueLayout.JAVA_INT;
+    private static final int READ = 1;
     private static final int READ_WRITE = 3;
     private static final int PRIVATE_ANONYMOUS_UNRESERVED = LINUX ? 0x4022 : 0x1042;
     private static final int ADVISE_NOT_NEEDED = 4;
@@ -23,6 +32,7 @@ final class Region {
 
     private final long mostBytes;
     private volatile MemorySegment memory;
+    private long writableBytes;
 
     Region(long mostBytes) {
         this.mostBytes = mostBytes;
@@ -34,50 +44,62 @@ final class Region {
         return memory;
     }
 
-    void growTo(long bytes) {
-        MemorySegment old = memory;
-        if (bytes > old.byteSize()) {
-            memory = MemorySegment.ofArray(new byte[(int) Math.min(2 * bytes, mostBytes)])
-                    .copyFrom(old);
+    /** Makes the first bytes writable. Returns false if the system has no more for it. */
+    boolean growTo(long bytes) {
+        if (bytes <= writableBytes) {
+            return true;
         }
+        long wanted = Math.min(mostBytes, memory.isNative() ? Math.ceilDiv(bytes, STEP_BYTES) * STEP_BYTES : 2 * bytes);
+        if (!memory.isNative()) {
+            memory = MemorySegment.ofArray(new byte[(int) wanted]).copyFrom(memory);
+        } else if (!isGranted(wanted - writableBytes + HEADROOM_BYTES)
+                || onRange("mprotect", memory.address() + writableBytes, wanted - writableBytes, READ_WRITE) != 0) {
+            return false;
+        }
+        writableBytes = wanted;
+        return true;
     }
 
     /** Gives a stretch back to the system. It may read as zeros afterwards. */
     void release(long offset, long bytes) {
         if (memory.isNative()) {
-            advise(memory.address() + offset, bytes, ADVISE_NOT_NEEDED);
+            onRange("madvise", memory.address() + offset, bytes, ADVISE_NOT_NEEDED);
         }
     }
 
-    private static void advise(long address, long bytes, int advice) {
-        ValueLayout word = ValueLayout.JAVA_LONG;
-        call(
-                "madvise",
-                FunctionDescriptor.of(ValueLayout.JAVA_INT, word, word, ValueLayout.JAVA_INT),
-                address,
-                bytes,
-                advice);
+    private static boolean isGranted(long bytes) {
+        long address = mmap(bytes, READ_WRITE);
+        if (address != -1) {
+            munmap(address, bytes);
+        }
+        return address != -1;
+    }
+
+    private static long onRange(String function, long address, long bytes, int what) {
+        return call(function, FunctionDescriptor.of(INT, WORD, WORD, INT), address, bytes, what);
+    }
+
+    private static long mmap(long bytes, int access) {
+        FunctionDescriptor type = FunctionDescriptor.of(WORD, WORD, WORD, INT, INT, INT, WORD);
+        return call("mmap", type, 0L, bytes, access, PRIVATE_ANONYMOUS_UNRESERVED, -1, 0L);
+    }
+
+    private static void munmap(long address, long bytes) {
+        call("munmap", FunctionDescriptor.of(INT, WORD, WORD), address, bytes);
     }
 
     @SuppressWarnings("restricted")
     private static MemorySegment map(long bytes) {
-        ValueLayout word = ValueLayout.JAVA_LONG;
-        ValueLayout number = ValueLayout.JAVA_INT;
         long length = bytes + HUGE_PAGE_BYTES;
-        FunctionDescriptor mmap = FunctionDescriptor.of(word, word, word, number, number, number, word);
-        long address = call("mmap", mmap, 0L, length, READ_WRITE, PRIVATE_ANONYMOUS_UNRESERVED, -1, 0L);
+        long address = mmap(length, READ);
         if (address == -1) {
             throw new IllegalStateException("the system refused to map " + (bytes >> 20) + " MiB for the store");
         }
         long start = Math.ceilDiv(address, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
         if (LINUX) {
-            advise(start, bytes, ADVISE_HUGE_PAGES);
+            onRange("madvise", start, bytes, ADVISE_HUGE_PAGES);
         }
-        return MemorySegment.ofAddress(start)
-                .reinterpret(
-                        bytes,
-                        Arena.ofAuto(),
-                        _ -> call("munmap", FunctionDescriptor.of(number, word, word), address, length));
+        return MemorySegment.ofAddress(start).reinterpret(bytes, Arena.ofAuto(), _ -> munmap(address, length));
     }
 
     @SuppressWarnings("restricted")

@@ -5,24 +5,41 @@ import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import java.util.Arrays;
-import java.util.function.BiConsumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that a node has at hand, of any group. Only {@link #cursor} may be called from any thread. The rest belongs to
  * the one writer.
  *
- * <p>When memory runs short, old versions go first, then hot rows, and last a whole table. Whatever goes is simply
+ * <p>When memory runs short, hash indexes go first, then old versions, then hot rows, and last a whole table. Whatever goes is simply
  * unknown from then on.
  */
 public final class Store {
+    /** The slabs beyond this are for the block that is being applied. */
     private static final int FULL_PERCENT = 92;
 
-    /** From here on a row is kept only at its second fetch, so that those read once do not push out the others. */
-    private static final int CHOOSY_PERCENT = 88;
+    /** A large store needs less of a margin. */
+    private static final int LARGE_FULL_PERCENT = 96;
+
+    private static final long LARGE_BYTES = 512 << 20;
+
+    /**
+     * Hot rows stop this far short of it, and from then on reuse one another's cells. They lie all over the slabs, so nearly
+     * all of them would have to go before one slab was free.
+     */
+    private static final int HOT_MARGIN_PERCENT = 3;
+
+    /** Slabs pass that mark when the free cells are of the wrong sizes. For each, so many slabs' worth of hot rows go. */
+    private static final int EXCESS_FACTOR = 8;
+
+    /** From this far short, a row is kept only at its second fetch, so that those read once do not push out the others. */
+    private static final int CHOOSY_MARGIN_PERCENT = 5;
 
     private static final int WHOLE_PERCENT = 80;
+
+    /** What hash indexes keep against hot rows. It is enough for the small tables that every page reads. */
+    private static final int HASH_PERCENT = 3;
+
     private static final int VERSIONS_PERCENT = 8;
     private static final int EVICTED_AT_ONCE = 32;
 
@@ -35,21 +52,28 @@ public final class Store {
     private static final int HEAP_BYTES_PER_VERSION = 32;
 
     final Cells cells;
+    final HashWriter hashWriter;
     final Editor editor;
+    final Lookahead lookahead;
     final Position position;
     final RecentKeys recent;
     final int mostValueBytes;
 
+    private final HashIndexes hashIndexes;
     private final long mostHeapBytes;
     private final byte[] key = new byte[Rows.MAX_KEY_BYTES];
     private volatile GroupRows[] groups = {};
     private long versionBytes;
     private long versions;
+    private long evictions;
 
     /** {@code heapBytes} bounds the branches, which take about a twentieth of what the rows do. */
     public Store(long bytes, long heapBytes) {
         this.cells = new Cells(bytes);
-        this.editor = new Editor(cells);
+        this.hashWriter = new HashWriter(cells);
+        this.editor = new Editor(cells, hashWriter);
+        this.hashIndexes = new HashIndexes(this, hashWriter);
+        this.lookahead = new Lookahead(this);
         this.position = new Position(cells);
         this.recent = new RecentKeys(bytes);
         this.mostValueBytes = cells.mostCellBytes() - KEYS_BYTES;
@@ -68,11 +92,15 @@ public final class Store {
         return new Cursor(this);
     }
 
+    public HashIndexes hashIndexes() {
+        return hashIndexes;
+    }
+
     /** Makes room for a group if it is new. Until then, lanes find nothing of it. */
     public GroupRows group(int group) {
         if (group >= groups.length) {
             GroupRows[] more = Arrays.copyOf(groups, group + 1);
-            Arrays.setAll(more, number -> number < groups.length ? groups[number] : new GroupRows(this));
+            Arrays.setAll(more, number -> number < groups.length ? groups[number] : new GroupRows(this, number));
             groups = more;
         }
         return groups[group];
@@ -80,8 +108,14 @@ public final class Store {
 
     /** Takes a row that was fetched at a frame, or null for one that was absent, and keeps it if that is safe. */
     public void offer(int group, byte[] key, byte @Nullable [] value, long frame) {
-        boolean wanted = fillPercent() < CHOOSY_PERCENT || recent.isFetchedAgain(key);
+        boolean wanted = (!isUsedWithin(CHOOSY_MARGIN_PERCENT) && !isHeapWithin(CHOOSY_MARGIN_PERCENT))
+                || recent.isFetchedAgain(key);
         if (wanted && group(group).offer(key, value, frame)) {
+            for (boolean freed = true; freed && isUsedWithin(HOT_MARGIN_PERCENT); ) {
+                freed = (hashShareLeft() < 0 && hashIndexes.dropOneBelow(Double.MAX_VALUE))
+                        || (hasManyVersions() && shortenWindows())
+                        || evict();
+            }
             makeRoom();
         }
     }
@@ -109,7 +143,9 @@ public final class Store {
 
     /** What whole tables may take together, which leaves room for their growth, for versions and for hot rows. */
     public long wholeRoomBytes() {
-        long leafBytes = cells.count() == 0 ? Packer.MOST_ROW_BYTES : cells.usedBytes() / cells.count();
+        long leafBytes = cells.count() == 0
+                ? Packer.MOST_ROW_BYTES
+                : (cells.usedBytes() - hashIndexes.sizeBytes()) / cells.count();
         return Math.min(
                         capacityBytes(),
                         mostHeapBytes / HEAP_BYTES_PER_LEAF * Math.max(leafBytes, Packer.MOST_ROW_BYTES / 2))
@@ -137,6 +173,17 @@ public final class Store {
                 .sum();
     }
 
+    GroupRows[] groups() {
+        return groups;
+    }
+
+    /** How much more hash indexes may take: what no table may need, or else the rest of their own share. */
+    long hashRoomBytes() {
+        long percent = capacityBytes() / 100;
+        long beforeHotRowsGo = percent * (fullPercent() - HOT_MARGIN_PERCENT) - usedBytes();
+        return Math.max(percent * WHOLE_PERCENT - usedBytes(), Math.min(hashShareLeft(), beforeHotRowsGo));
+    }
+
     /** For lanes. */
     @Nullable
     GroupRows find(int group) {
@@ -160,20 +207,39 @@ public final class Store {
     }
 
     void makeRoom() {
-        boolean freed = true;
-        while (freed && isFull()) {
-            boolean manyVersions = versionBytes > capacityBytes() / 100 * VERSIONS_PERCENT
-                    || versions * HEAP_BYTES_PER_VERSION > mostHeapBytes / 100 * VERSIONS_PERCENT;
-            freed = (manyVersions && shortenWindows()) || evict() || shortenWindows() || dropLargest();
+        for (boolean freed = true; freed && (areSlabsFull() || isHeapWithin(0)); ) {
+            freed = (areSlabsFull() && hashIndexes.dropOneBelow(Double.MAX_VALUE))
+                    || (hasManyVersions() && shortenWindows())
+                    || evict()
+                    || shortenWindows()
+                    || dropLargest();
         }
     }
 
-    private boolean isFull() {
-        return fillPercent() >= FULL_PERCENT;
+    private long hashShareLeft() {
+        return capacityBytes() / 100 * HASH_PERCENT - hashIndexes.sizeBytes();
     }
 
-    private long fillPercent() {
-        return Math.max(100 * cells.slabBytes() / capacityBytes(), 100 * heapBytes() / mostHeapBytes);
+    private int fullPercent() {
+        return capacityBytes() < LARGE_BYTES ? FULL_PERCENT : LARGE_FULL_PERCENT;
+    }
+
+    private boolean areSlabsFull() {
+        return 100 * cells.slabBytes() >= fullPercent() * capacityBytes();
+    }
+
+    private boolean isUsedWithin(int marginPercent) {
+        long excess = Math.max(0, cells.slabBytes() - capacityBytes() / 100 * (fullPercent() - HOT_MARGIN_PERCENT));
+        return 100 * (cells.usedBytes() + EXCESS_FACTOR * excess) >= (fullPercent() - marginPercent) * capacityBytes();
+    }
+
+    private boolean isHeapWithin(int marginPercent) {
+        return 100 * heapBytes() >= (FULL_PERCENT - marginPercent) * mostHeapBytes;
+    }
+
+    private boolean hasManyVersions() {
+        return versionBytes > capacityBytes() / 100 * VERSIONS_PERCENT
+                || versions * HEAP_BYTES_PER_VERSION > mostHeapBytes / 100 * VERSIONS_PERCENT;
     }
 
     /** Takes an eighth off every group's window. */
@@ -191,31 +257,35 @@ public final class Store {
         return shortened;
     }
 
-    /** Evicts from the table with the most hot rows. */
+    /** Tables take turns in proportion to their hot rows, so that a row stays about as long in any of them. */
     private boolean evict() {
-        return withLargest(Table::hotBytes, (group, table) -> group.evict(table, EVICTED_AT_ONCE));
+        long left = Math.unsignedMultiplyHigh(Keys.mix(++evictions), hotBytes());
+        for (GroupRows group : groups) {
+            for (Table table : group.tables()) {
+                left -= table.hotBytes();
+                if (left < 0) {
+                    group.evict(table, EVICTED_AT_ONCE);
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private boolean dropLargest() {
-        return withLargest(Table::wholeBytes, GroupRows::dropWhole);
-    }
-
-    private boolean withLargest(ToLongFunction<Table> size, BiConsumer<GroupRows, Table> action) {
         GroupRows owner = null;
         Table largest = null;
-        long most = 0;
         for (GroupRows group : groups) {
             for (Table table : group.tables()) {
-                if (size.applyAsLong(table) > most) {
-                    most = size.applyAsLong(table);
+                if (table.wholeBytes() > (largest == null ? 0 : largest.wholeBytes())) {
                     owner = group;
                     largest = table;
                 }
             }
         }
         if (owner != null && largest != null) {
-            action.accept(owner, largest);
+            owner.dropWhole(largest);
         }
-        return most > 0;
+        return largest != null;
     }
 }

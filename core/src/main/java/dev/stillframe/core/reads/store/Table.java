@@ -22,11 +22,22 @@ public final class Table {
     /** Every row, from the first up to wherever the fill has come. */
     volatile @Nullable Index whole;
 
+    /** A shorter way to the rows of {@link #whole}. */
+    volatile @Nullable HashIndex hash;
+
     /** Rows that were fetched one by one. */
     volatile @Nullable Index hot;
 
     /** A sample of the lookups. Lanes add to it with no care for each other, since a lost one does no harm. */
     int sampledReads;
+
+    // For HashIndexes: the same without scans, the rows changed meanwhile, and what it has made of those that it took.
+    int sampledLookups;
+    long changes;
+    double recentLookups;
+
+    /** Set by lanes. */
+    boolean scanned;
 
     /** The key at which the next hot rows are evicted. */
     byte[] hand;
@@ -90,6 +101,11 @@ public final class Table {
         return reads;
     }
 
+    /** Whether a scan of it was ever among the reads that were sampled. */
+    public boolean isScanned() {
+        return scanned;
+    }
+
     /** The index that may know of a key. */
     @Nullable
     Index indexFor(byte[] key, int length) {
@@ -99,6 +115,23 @@ public final class Table {
 
     byte[] prefix() {
         return prefix;
+    }
+
+    /** Also of an index that is still being built. */
+    long hashBytes() {
+        Index index = whole;
+        return index == null || index.hash == null ? 0 : index.hash.sizeBytes();
+    }
+
+    /** Only new lookups earn it another. */
+    void dropHash() {
+        Index index = whole;
+        if (index != null && index.hash != null) {
+            hash = null;
+            index.hash.drop();
+            index.hash = null;
+            recentLookups = 0;
+        }
     }
 
     long hotBytes() {

@@ -15,6 +15,7 @@ final class Window {
     private final long firstHeight;
     private final long oldest;
     private final long newest;
+    private final long secondNewest;
 
     private Window(long[] stamps, int from, int to, long firstHeight) {
         this.stamps = stamps;
@@ -23,6 +24,7 @@ final class Window {
         this.firstHeight = firstHeight;
         this.oldest = from == to ? Long.MAX_VALUE : stamps[from];
         this.newest = from == to ? -1 : stamps[to - 1];
+        this.secondNewest = to - from < 2 ? newest : stamps[to - 2];
     }
 
     static Window at(long height, long stamp) {
@@ -57,7 +59,10 @@ final class Window {
         if (!covers(frame)) {
             return -1;
         }
-        // Frames are nearly always a block or two old.
+        // Frames are nearly always a block or two old, and the array is seldom in this processor's cache.
+        if (frame >= secondNewest) {
+            return frame == newest ? newestHeight() : newestHeight() - 1;
+        }
         int place = to - 1;
         for (int step = 1; stamps[place] > frame; step *= 2) {
             place = Math.max(from, place - step);

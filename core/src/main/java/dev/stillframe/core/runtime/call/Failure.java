@@ -1,9 +1,8 @@
 package dev.stillframe.core.runtime.call;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.JsonOutput;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +26,9 @@ public record Failure(Code code, String message, @Nullable String position) impl
         out.varint(code.ordinal()).string(message);
     }
 
-    /** This failure, with the fields that an answer from the same state would have. */
-    public Failure at(Json.Writer fields) {
-        return new Failure(code, message, new String(Json.object(fields), UTF_8));
+    /** This failure, with the fields that an answer from the same state would have, each after its comma. */
+    public Failure at(JsonOutput.Text fields) {
+        return new Failure(code, message, "{" + Json.text(fields).substring(1) + "}");
     }
 
     /** Whether a service threw this. Its caller may handle it, which is never so with the platform's refusals. */

@@ -1,16 +1,21 @@
 package dev.stillframe.core.runtime.call;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
-import java.io.IOException;
+import dev.stillframe.core.codec.JsonOutput;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** One height for each group that an answer touched. */
 public final class Heights {
     private static final int MOST_GROUPS = 1 << 16;
+
+    /** In a large cluster a page names dozens of groups. */
+    private static final byte[][] NAMES =
+            IntStream.range(0, Topology.MOST_GROUPS).mapToObj(Heights::nameOf).toArray(byte[][]::new);
 
     /** By group, each height plus one, so that zero means untouched. */
     private long[] marks;
@@ -59,6 +64,10 @@ public final class Heights {
         return -1;
     }
 
+    public boolean has(int group) {
+        return group < marks.length && marks[group] != 0;
+    }
+
     public int count() {
         int count = 0;
         for (long mark : marks) {
@@ -84,11 +93,20 @@ public final class Heights {
         }
     }
 
-    public void writeJson(String field, JsonGenerator out) throws IOException {
-        out.writeObjectFieldStart(field);
-        for (int group = next(0); group >= 0; group = next(group + 1)) {
-            out.writeNumberField(Topology.groupName(group), of(group));
+    /** An object, by the groups' names. */
+    public void writeJson(JsonOutput out) {
+        out.write('{');
+        for (int first = next(0), group = first; group >= 0; group = next(group + 1)) {
+            if (group > first) {
+                out.write(',');
+            }
+            out.write(group < NAMES.length ? NAMES[group] : nameOf(group));
+            out.number(of(group));
         }
-        out.writeEndObject();
+        out.write('}');
+    }
+
+    private static byte[] nameOf(int group) {
+        return ("\"" + Topology.groupName(group) + "\":").getBytes(StandardCharsets.US_ASCII);
     }
 }

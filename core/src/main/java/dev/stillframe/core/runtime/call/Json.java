@@ -1,9 +1,10 @@
 package dev.stillframe.core.runtime.call;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.wire.Pieces;
-import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.JsonOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,17 +38,23 @@ public final class Json {
         return value(braced(fields));
     }
 
-    /** An object with a {@code result} and then other fields, or null if its text is too long. */
-    public static byte @Nullable [] resultWithin(long mostBytes, Codec codec, @Nullable Object result, Writer fields) {
-        byte[] others = object(fields);
+    /** An object with a {@code result} and further fields, each after its comma, or null if its text is too long. */
+    public static byte @Nullable [] resultWithin(long mostBytes, JsonOutput.Text result, JsonOutput.Text fields) {
         return JsonOutput.within(mostBytes, out -> {
             out.write(BEFORE_RESULT);
-            codec.writeJson(result, out);
-            if (others[1] != '}') {
-                out.write(',');
-            }
-            out.write(others, 1, others.length - 1);
+            result.write(out);
+            fields.write(out);
+            out.write('}');
         });
+    }
+
+    /** As {@link #resultWithin}, for a result that is JSON already. */
+    public static byte[] result(byte[] result, JsonOutput.Text fields) {
+        return requireNonNull(resultWithin(Long.MAX_VALUE, out -> out.write(result), fields));
+    }
+
+    public static String text(JsonOutput.Text text) {
+        return new String(requireNonNull(JsonOutput.within(Long.MAX_VALUE, text)), StandardCharsets.UTF_8);
     }
 
     /** Refuses a call whose result's text is too long. */

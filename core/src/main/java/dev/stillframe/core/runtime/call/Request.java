@@ -108,7 +108,7 @@ public record Request(
                 .string(method)
                 .bytes(argument)
                 .optionalString(token)
-                .varint(deadlineMs);
+                .varint(Math.min(deadlineMs, Integer.MAX_VALUE - 1)); // A reader takes only lower numbers.
         out.varint(consistency.ordinal())
                 .optionalString(idempotencyKey)
                 .bool(proof)

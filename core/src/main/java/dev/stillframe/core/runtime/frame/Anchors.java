@@ -90,6 +90,15 @@ final class Anchors {
         return last;
     }
 
+    /** The oldest time among the bounds that the stable frame has reached, for the groups below a number. */
+    long reachedByAllAt(int groups) {
+        long oldest = Long.MAX_VALUE;
+        for (int group = 0; group < groups; group++) {
+            oldest = Math.min(oldest, reached[group].atMicros());
+        }
+        return oldest;
+    }
+
     Bound[] copyOfReached(int groups) {
         return Arrays.copyOf(reached, groups);
     }

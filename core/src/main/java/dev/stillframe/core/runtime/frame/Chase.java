@@ -1,61 +1,96 @@
 package dev.stillframe.core.runtime.frame;
 
 import dev.stillframe.core.runtime.node.Node;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * Asks for seals that are late, so that two groups that can reach each other need no hub. Questions and answers carry
  * whole tables, so a leader asks only a few groups at a time, and news still reaches all in a few steps.
+ *
+ * <p>Seals are late for every leader at once, and a question to a stranger costs both ends a handshake. So each leader
+ * turns to the same few groups for as long as they answer, and in a cluster of several sections leaves the asking to a hub
+ * that it still hears.
  */
 final class Chase {
     private static final int GROUPS_AT_ONCE = 3;
     private static final long PATIENCE_MICROS = 40_000;
-    /** Every leader asks the one that is late, so in a large cluster each asks less often. */
+    /** Every leader may ask the one that is late, so in a large cluster each asks less often. */
     private static final long MICROS_FOR_EACH_GROUP = 500;
 
     private final Node node;
     private final Horizon horizon;
     private final SealTable table;
-    /** By group, the seal that was found late, and when to ask for a later one. */
+    /** By group, the seal that was found late, since when, and how often it has been asked for a later one. */
     private final long[] lateSeals;
 
-    private final long[] askAt;
-    private long nextAt;
+    private final long[] lateSince;
+    private final int[] asks;
+    private long askedAt;
 
-    /** A new leader asks at once, which also makes it known. */
+    /** A leader that has never heard of a group asks at once, which also makes it known. */
     Chase(Node node, Horizon horizon) {
         this.node = node;
         this.horizon = horizon;
         this.table = horizon.table;
         this.lateSeals = new long[node.settings().groupRoom()];
-        this.askAt = new long[lateSeals.length];
+        this.lateSince = new long[lateSeals.length];
+        this.asks = new int[lateSeals.length];
+        this.askedAt = Long.MIN_VALUE / 2;
+        Arrays.fill(lateSince, askedAt);
     }
 
     /** {@code needed} is the newest stamp that this leader waits for. */
-    void turn(long needed) {
+    void turn(long needed, int hubGroup) {
         List<Integer> groups = node.topology().groupNumbers();
         long patience = PATIENCE_MICROS + MICROS_FOR_EACH_GROUP * groups.size();
         long overdue = Math.max(needed, node.clock().now() - Seals.IDLE_MICROS - patience);
-        List<Integer> due = new ArrayList<>();
+        if (table.oldest() >= overdue) {
+            return;
+        }
+        long longestLateSince = Long.MAX_VALUE;
         for (int group : groups) {
-            long seal = table.sealed(group);
-            if (group == node.group() || seal >= overdue) {
-                continue;
-            }
-            if (seal != lateSeals[group]) {
-                lateSeals[group] = seal;
-                askAt[group] = node.now() + patience;
-            }
-            if (node.timers().isDue(Math.max(askAt[group], nextAt))) {
-                due.add(group);
+            if (isLate(group, overdue)) {
+                noteLate(group);
+                longestLateSince = Math.min(longestLateSince, lateSince[group]);
             }
         }
-        for (int left = GROUPS_AT_ONCE; left > 0 && !due.isEmpty(); left--) {
-            int group = due.remove(node.host().random().nextInt(due.size()));
-            horizon.ask(group, new Ask(node.self(), Ask.Kind.SEAL, overdue, 0), true);
-            nextAt = node.now() + patience;
-            node.timers().wakeAt(nextAt);
+        boolean hubIsHeard = hubGroup != node.group()
+                && !(isLate(hubGroup, overdue) && node.timers().isDue(lateSince[hubGroup] + patience));
+        long gap = hubIsHeard ? patience * Sections.count(node.topology()) : patience;
+        if (longestLateSince != Long.MAX_VALUE && node.timers().isDue(Math.max(longestLateSince, askedAt) + gap)) {
+            ask(groups, overdue, node.now() - gap);
+            askedAt = node.now();
+            node.timers().wakeIn(patience);
         }
+    }
+
+    private boolean isLate(int group, long overdue) {
+        return group != node.group() && table.sealed(group) < overdue;
+    }
+
+    private void noteLate(int group) {
+        if (table.sealed(group) != lateSeals[group]) {
+            lateSeals[group] = table.sealed(group);
+            lateSince[group] = node.now();
+            asks[group] = 0;
+        }
+    }
+
+    /** Those that have been asked in vain come last, and then another of their replicas is asked too. */
+    private void ask(List<Integer> groups, long overdue, long lateBy) {
+        groups.stream()
+                .filter(group -> isLate(group, overdue) && lateSince[group] <= lateBy)
+                .sorted(Comparator.<Integer>comparingInt(group -> asks[group]).thenComparingLong(this::rank))
+                .limit(GROUPS_AT_ONCE)
+                .toList()
+                .forEach(group ->
+                        horizon.ask(group, new Ask(node.self(), Ask.Kind.SEAL, overdue, 0), asks[group]++ > 0));
+    }
+
+    /** An order that scatters each leader's first choices over the sections, and makes no group everybody's. */
+    private long rank(int group) {
+        return Math.floorMod(group - node.group(), node.topology().groupBound()) * 0x9E3779B97F4A7C15L;
     }
 }

@@ -49,6 +49,10 @@ public final class Choice {
 
     /** The first step: {@link Verdict#RUN} or {@link Verdict#WAIT}. */
     public Verdict begin() {
+        View kept = frames.refuge().viewFor(token, since, arrivedAt);
+        if (kept != null) {
+            return run(kept.stable(), kept, kept.stableWords());
+        }
         View now = frames.view();
         boolean ready = now.stable() > 0 && now.anchor().atMicros() >= since && !isFresh();
         return ready && token <= now.heardByAll() ? run(now.stable(), now, now.stableWords()) : Verdict.WAIT;
@@ -61,6 +65,9 @@ public final class Choice {
     /** Judges a run that touched these groups, whether it ended in a result or in a refusal that depends on state. */
     public Verdict judge(Heights groups) {
         touched = groups;
+        if (view.vouchesFor(frame, words, since, groups)) {
+            return Verdict.STAND;
+        }
         boolean stands = View.earliestInOrder(groups, words) <= frame && View.latestInOrder(groups, words) >= frame;
         for (int group = groups.next(0); stands && group >= 0; group = groups.next(group + 1)) {
             stands = isSettled(group) || oldestFor(group, view, words) <= frame;
@@ -95,6 +102,16 @@ public final class Choice {
     @Nullable
     Heights touched() {
         return touched;
+    }
+
+    /** While it waits after a run: whether it lacks a bound on what this group has acknowledged. */
+    boolean lacksBoundOf(int group) {
+        return settled == null || !settled.get(group);
+    }
+
+    /** While it waits after a run: the frame that its groups' words must reach, or 0 while it lacks a bound. */
+    long needed() {
+        return needed;
     }
 
     /** The earliest frame that it could take, as far as is known. */

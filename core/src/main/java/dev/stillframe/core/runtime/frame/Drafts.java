@@ -44,7 +44,7 @@ final class Drafts {
     /** Returns whether a word that somebody waits for has been confirmed. */
     boolean turn() {
         long before = pace.round();
-        long round = Math.min(hold.ownSeal(), table.sealedBy(node.topology().groupNumbers()));
+        long round = Math.min(hold.ownSeal(), table.sealedByAll());
         boolean awaited = confirm();
         // Questions that come while one is being confirmed share the next word.
         if (pace.take(round, table.sealVersion() + questionCount, hurried && !isAnswering())) {
@@ -87,7 +87,7 @@ final class Drafts {
             replaced.questions().forEach(questions::putIfAbsent);
         }
         boolean echo = !questions.isEmpty() || (wanted && !alone);
-        unconfirmed.add(new Draft(word, horizon.beginRound(wanted, echo), questions, wanted || hurried));
+        unconfirmed.add(new Draft(word, horizon.beginRound(echo), questions, wanted || hurried));
         questions = new LinkedHashMap<>();
         hurried = false;
     }

@@ -1,6 +1,8 @@
 package dev.stillframe.core.runtime.frame;
 
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
@@ -23,12 +25,18 @@ public final class Frames {
     /** For a node whose own leader is silent, or that has none: the age of an anchor that shows it well informed. */
     private static final long PROMPT_MICROS = 2 * Questions.LISTEN_MICROS;
 
+    /** How often a node that runs no reads dates the groups. */
+    private static final long UNREAD_DATING_MICROS = 250_000;
+    /** How often the waiting reads' groups are gone through, to find those that should be asked. */
+    private static final long ASK_AROUND_MICROS = 2_000;
+
     private static final int MOST_SOUGHT = 64;
 
     private record Waiting(Choice choice, long sinceMicros, long untilMicros, Consumer<Verdict> done) {}
 
     private record Sought(long frame, Heights groups, long sinceMicros) {}
 
+    private final Owner owner = Owner.current();
     private final Node node;
     private final Horizon horizon;
     private final SealTable table;
@@ -39,16 +47,29 @@ public final class Frames {
     /** By group, the stamp that this node's store has reached, or 0. */
     private final long[] followed;
 
+    private final Refuge refuge;
     private final RecentLeast leastWallLead;
     private final List<Sought> sought = new ArrayList<>();
     private List<Waiting> waiting = new ArrayList<>();
-    private long followedVersion;
-    private long viewVersion = -1;
+    private Cover cover = Cover.NONE;
+    private long coverVersion = -1;
+    private long anchorsVersion = -1;
+    private boolean fed;
+    private boolean undated;
+    private boolean stableIsInOrder;
+    private boolean stableIsInStore;
+    private boolean feedsKeepUp;
+    private long datedAt;
+    private long askAroundAt;
     private long wallLeadMicros;
     private long clockOffset;
+    /** Whether the stable frame has left the store behind in over a quarter of the groups. */
+    private boolean trails;
+
     private volatile View view = View.NONE;
     private volatile long promptUntil = Long.MIN_VALUE;
     private volatile long demandAt = Long.MIN_VALUE / 2;
+    private volatile long readAt = Long.MIN_VALUE / 2;
 
     public Frames(Node node, Horizon horizon) {
         this.node = node;
@@ -58,6 +79,7 @@ public final class Frames {
         this.questions = new Questions(node, horizon);
         this.stalenessMicros = node.limits().micros(Limit.STALENESS_MS) / 100 * 99;
         this.followed = new long[node.settings().groupRoom()];
+        this.refuge = new Refuge(node);
         this.wallLeadMicros = wallLead(node.now());
         this.leastWallLead = new RecentLeast(stalenessMicros, wallLeadMicros, node.now());
     }
@@ -66,6 +88,9 @@ public final class Frames {
     public Choice choose(long token, boolean fresh) {
         long now = node.host().monotonicMicros();
         noteDemand(now);
+        if (now - readAt > DEMAND_MICROS / 8) {
+            readAt = now;
+        }
         View known = view;
         long wallLead = wallLead(now);
         boolean suspended = hasJumped(known.wallLeadMicros(), wallLead);
@@ -74,7 +99,7 @@ public final class Frames {
         return new Choice(this, token, now, fresh || suspended ? now : now - stalenessMicros + lostMicros);
     }
 
-    /** Any thread: whether a read is likely to get a frame here without a long wait. If not, relay it. */
+    /** Any thread: whether a read is likely to get a frame here without a long wait, and on a reader its rows too. */
     public boolean isPrompt() {
         return node.host().monotonicMicros() <= promptUntil;
     }
@@ -82,6 +107,12 @@ public final class Frames {
     /** Any thread: the frame that a read with no token would get now, or 0. */
     public long stable() {
         return view.stable();
+    }
+
+    /** The replica's thread: the seal in a group's latest word, which most of its replicas have heard of, or 0. */
+    public long sealOf(int group) {
+        owner.check();
+        return table.wordSealed(group);
     }
 
     /**
@@ -100,6 +131,7 @@ public final class Frames {
 
     /** The replica's thread: works toward a verdict of {@link #orders}, for a while. */
     public void seek(long frame, Heights groups) {
+        owner.check();
         if (sought.size() < MOST_SOUGHT) {
             sought.add(new Sought(frame, groups, node.now()));
             node.timers().wakeIn(ROUND_MICROS);
@@ -108,6 +140,7 @@ public final class Frames {
 
     /** The replica's thread: takes a choice that must {@link Verdict#WAIT}, and gives it back with another verdict. */
     public void await(Choice choice, long untilMicros, Consumer<Verdict> done) {
+        owner.check();
         node.counters().increment(Counter.FRAMES_AWAITED);
         node.clock().hearToken(choice.token);
         waiting.add(new Waiting(choice, node.now(), untilMicros, done));
@@ -115,8 +148,9 @@ public final class Frames {
 
     /** The replica's thread: this node's store has a group's changes through a stamp. Frames will not outrun that. */
     public void followed(int group, long stamp) {
+        owner.check();
         followed[group] = stamp;
-        followedVersion++;
+        fed = true;
     }
 
     /** The replica's thread: this node no longer follows a group. */
@@ -128,6 +162,11 @@ public final class Frames {
         questions.receive(from, confirmation);
     }
 
+    /** The replica's thread: whether this node has had a use for frames of late. */
+    public boolean isInDemand() {
+        return node.now() - demandAt < DEMAND_MICROS;
+    }
+
     /** How many reads wait for a frame. */
     public int count() {
         return waiting.size();
@@ -136,27 +175,29 @@ public final class Frames {
     /** Call it after anything that may have brought seals or words, and before the turn's batches leave. */
     public void turn() {
         watchForSuspension();
-        long version = table.version() + anchors.version() + followedVersion;
-        if (version != viewVersion) {
-            viewVersion = version;
-            view = nextView();
-        }
-        promptUntil = view.stable() == 0
+        refreshView();
+        promptUntil = view.stable() == 0 || (trails && node.settings().isReader())
                 ? Long.MIN_VALUE
                 : Math.max(horizon.inTouchUntil(), questions.answeredAt() + PROMPT_MICROS);
-        if (node.settings().isReader() || horizon.isListenedTo() || node.now() - demandAt < DEMAND_MICROS) {
+        if (node.settings().isReader() || horizon.isListenedTo() || isInDemand()) {
             questions.listen();
         }
         if (!waiting.isEmpty()) {
             List<Waiting> all = waiting;
             waiting = new ArrayList<>();
-            all.forEach(this::review);
+            boolean askingAround = node.now() >= askAroundAt;
+            askAroundAt = askingAround ? node.now() + ASK_AROUND_MICROS : askAroundAt;
+            all.forEach(read -> review(read, askingAround));
         }
         sought.removeIf(this::isFound);
     }
 
     View view() {
         return view;
+    }
+
+    Refuge refuge() {
+        return refuge;
     }
 
     private void noteDemand(long now) {
@@ -174,6 +215,7 @@ public final class Frames {
         if (hasJumped(wallLeadMicros, wallLead) || (clockOffset != 0 && hasJumped(clockOffset, offset))) {
             node.counters().increment(Counter.CLOCK_JUMPS);
             anchors.forget(node.now() - 1);
+            refuge.forget();
             leastWallLead.restart(wallLead, now);
         }
         leastWallLead.add(wallLead, now);
@@ -190,40 +232,69 @@ public final class Frames {
         return Math.abs(lead - leadBefore) > JUMP_MICROS;
     }
 
-    private View nextView() {
-        Word[] words = table.copyOfWords();
-        long bar = Math.max(1, table.newest() - SILENT_MICROS);
-        Heights live = new Heights(words.length);
-        long covered = table.newest();
-        long heardByAll = covered;
-        for (int group : node.topology().groupNumbers()) {
-            if (words[group].sealed() >= bar) {
-                live.add(group, 0);
-                covered = Math.min(covered, words[group].leastHeard(bar));
-                covered = followed[group] < bar ? covered : Math.min(covered, followed[group]);
-                heardByAll = Math.min(heardByAll, words[group].leastHeard(0));
-            }
+    private void refreshView() {
+        boolean read = node.settings().isReader() || node.now() - readAt < DEMAND_MICROS;
+        long version = table.version() + node.topology().epoch();
+        boolean worded = version != coverVersion;
+        if (worded) {
+            coverVersion = version;
+            cover = Cover.of(node.topology(), table, SILENT_MICROS);
         }
+        boolean news = worded || anchors.version() != anchorsVersion || (read && undated);
+        long covered = news || fed ? coveredByFeeds() : 0;
+        fed = false;
+        if (news || covered > view.stable()) {
+            anchorsVersion = anchors.version();
+            view = nextView(covered, read || node.now() - datedAt >= UNREAD_DATING_MICROS);
+            refuge.note(view, stableIsInOrder && stableIsInStore);
+        }
+    }
+
+    /** The newest frame that the words cover and the store has reached, leaving out feeds that are far behind. */
+    private long coveredByFeeds() {
+        long covered = cover.covered();
+        int outrun = 0;
+        Heights live = cover.live();
+        for (int group = live.next(0); group >= 0; group = live.next(group + 1)) {
+            covered = followed[group] < cover.bar() ? covered : Math.min(covered, followed[group]);
+            outrun += followed[group] < cover.bar() ? 1 : 0;
+        }
+        feedsKeepUp = outrun == 0;
+        trails = outrun > live.count() / 4;
+        return covered;
+    }
+
+    /** Bounds that are not brought up to date stay true, and only make a read wait for the next turn. */
+    private View nextView(long covered, boolean dating) {
         View last = view;
-        boolean advanced = live.next(0) >= 0 && covered > last.stable();
+        Word[] words = cover.words();
+        boolean advanced = cover.live().next(0) >= 0 && covered > last.stable();
         long stable = advanced ? covered : last.stable();
-        anchors.date(node.topology().groupNumbers(), words, stable);
+        stableIsInOrder = advanced ? cover.ordersAll(stable) : stableIsInOrder;
+        stableIsInStore = advanced ? feedsKeepUp : stableIsInStore;
+        undated = !dating;
+        if (dating) {
+            datedAt = node.now();
+            anchors.date(node.topology().groupNumbers(), words, stable);
+        }
+        Word[] stableWords = advanced ? words : last.stableWords();
         return new View(
                 stable,
-                advanced ? words : last.stableWords(),
+                stableWords,
                 words,
-                Math.min(stable, heardByAll),
-                table.newest(),
-                live,
-                View.earliestInOrder(live, words),
+                Math.min(stable, cover.heardByAll()),
+                cover.newest(),
+                cover.live(),
+                cover.liveEarliest(),
                 anchors.copyOfReached(words.length),
                 anchors.copyOfYoungest(words.length),
                 anchors.last(),
+                dating && stableIsInOrder ? anchors.reachedByAllAt(stableWords.length) : Long.MIN_VALUE,
                 wallLeadMicros,
                 leastWallLead.get());
     }
 
-    private void review(Waiting read) {
+    private void review(Waiting read, boolean askingAround) {
         Choice choice = read.choice();
         Heights touched = choice.touched();
         Verdict verdict = choice.reconsider(view);
@@ -237,14 +308,13 @@ public final class Frames {
         }
         waiting.add(read);
         if (touched != null) {
-            if (touched.count() == 1 || node.timers().isDue(read.sinceMicros() + ROUND_MICROS)) {
-                confirm(touched, choice.earliest());
-            }
-        } else if (choice.isFresh()
-                || view.anchor().atMicros() < choice.since
-                || view.heardByAll() < view.stable()
-                || node.timers().isDue(read.sinceMicros() + ROUND_MICROS)) {
+            askAfterRun(read, touched, askingAround);
+        } else if (choice.isFresh() || view.anchor().atMicros() < choice.since || view.heardByAll() < view.stable()) {
             questions.anchor(choice.arrivedAt, choice.earliest());
+        } else if (node.timers().isDue(read.sinceMicros() + ROUND_MICROS)) {
+            // Its words are most likely on their way, so it is in no hurry until they are well overdue.
+            boolean overdue = node.timers().isDue(read.sinceMicros() + PATIENCE_MICROS / 2);
+            questions.anchor(overdue ? choice.arrivedAt : Long.MIN_VALUE, choice.earliest());
         }
     }
 
@@ -260,14 +330,45 @@ public final class Frames {
         if (!node.timers().isDue(wish.sinceMicros() + PATIENCE_MICROS / 2)) {
             return false;
         }
-        confirm(wish.groups(), wish.frame());
+        askForOrder(wish.groups(), wish.frame());
         return true;
     }
 
-    private void confirm(Heights groups, long stamp) {
+    /** For a read that has run. One group is asked at once. For several, an anchor serves if the budget does not. */
+    private void askAfterRun(Waiting read, Heights touched, boolean askingAround) {
+        Choice choice = read.choice();
+        int only = touched.onlyGroup();
+        if (only != Topology.NO_GROUP) {
+            if (node.topology().hasGroup(only)) {
+                questions.confirm(only, choice.earliest());
+            }
+        } else if (!askingAround || node.now() < read.sinceMicros() + ROUND_MICROS) {
+            node.timers().wakeAt(Math.max(askAroundAt, read.sinceMicros() + ROUND_MICROS));
+        } else if (!questions.mayAskAround()) {
+            questions.anchor(choice.arrivedAt, choice.earliest());
+        } else if (choice.needed() > 0) {
+            askForOrder(touched, choice.needed());
+        } else {
+            for (int group = touched.next(0); group >= 0; group = touched.next(group + 1)) {
+                if (choice.lacksBoundOf(group)) {
+                    questions.askAround(group, choice.earliest());
+                }
+            }
+        }
+    }
+
+    /** No group can hear a seal that is yet to come, so those who lack it are asked first. */
+    private void askForOrder(Heights groups, long frame) {
+        boolean sealed = true;
         for (int group = groups.next(0); group >= 0; group = groups.next(group + 1)) {
-            if (node.topology().hasGroup(group)) {
-                questions.confirm(group, stamp);
+            if (node.topology().hasGroup(group) && table.sealed(group) < frame) {
+                sealed = false;
+                questions.askAround(group, frame);
+            }
+        }
+        for (int group = groups.next(0); sealed && group >= 0; group = groups.next(group + 1)) {
+            if (View.wordOf(group, view.words()).heardOf(groups) < frame) {
+                questions.askAround(group, frame);
             }
         }
     }

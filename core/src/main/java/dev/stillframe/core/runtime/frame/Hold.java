@@ -45,7 +45,7 @@ public final class Hold {
         this.doubts = new long[node.settings().groupRoom()];
         this.doubt = inherited;
         this.ownSeal = inherited;
-        this.knownGroups = node.topology().groups();
+        this.knownGroups = node.topology().groupBound();
         // Replies have waited for the election too, so the other groups get half the usual time to answer.
         recent.add(new Certified(inherited, node.now() - holdMicros() / 2));
     }
@@ -82,10 +82,10 @@ public final class Hold {
     }
 
     public void turn(long certifiedStamp) {
-        if (node.topology().groups() > knownGroups) {
+        if (node.topology().groupBound() > knownGroups) {
             // Nothing so far has waited for a group that has just been added.
-            Arrays.fill(doubts, knownGroups, node.topology().groups(), ownSeal);
-            knownGroups = node.topology().groups();
+            Arrays.fill(doubts, knownGroups, node.topology().groupBound(), ownSeal);
+            knownGroups = node.topology().groupBound();
         }
         if (certifiedStamp > ownSeal) {
             ownSeal = certifiedStamp;

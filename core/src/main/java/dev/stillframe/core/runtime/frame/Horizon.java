@@ -2,6 +2,7 @@ package dev.stillframe.core.runtime.frame;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.runtime.node.Node;
 
@@ -22,7 +23,6 @@ public final class Horizon {
 
     // While it leads.
     private long roundAt;
-    private long certificateRoundAt;
     private long echoRoundAt;
     private long followedAt = NEVER;
     private int hub = Topology.NO_NODE;
@@ -65,9 +65,18 @@ public final class Horizon {
         return node.now() <= inTouchUntil();
     }
 
-    /** Has every group cut its blocks less often for a while. The news rides on the seals. */
-    public void crowd(long forMicros) {
-        table.crowd(node.clock().now() + forMicros);
+    /** Has every group behave as in a crowd for a while. The news rides on the seals. */
+    public void announce(Crowd crowd, long forMicros) {
+        table.crowd(node.clock().now() + forMicros + (knowsOnlyDenseCrowds() ? 0 : crowd.leastMicrosLeft()));
+    }
+
+    public Crowd crowd() {
+        Crowd crowd = Crowd.withMicrosLeft(table.crowdedUntil() - node.clock().now());
+        return crowd != Crowd.NONE && knowsOnlyDenseCrowds() ? Crowd.DENSE : crowd;
+    }
+
+    private boolean knowsOnlyDenseCrowds() {
+        return node.topology().version() < Version.THIRD;
     }
 
     public boolean isCrowded() {
@@ -76,8 +85,14 @@ public final class Horizon {
 
     /** Blocks are cut at the multiples of this on the cluster clock, so that all groups seal each stamp together. */
     public long blockIntervalMicros() {
-        long least = node.settings().blockIntervalMicros();
-        return isCrowded() ? Math.max(least, node.limits().micros(Limit.CROWDED_BLOCK_INTERVAL_MS)) : least;
+        long crowded = node.limits().micros(Limit.CROWDED_BLOCK_INTERVAL_MS);
+        return Math.max(
+                node.settings().blockIntervalMicros(),
+                switch (crowd()) {
+                    case NONE, THIN -> 0;
+                    case MEDIUM -> crowded / 2;
+                    case DENSE -> crowded;
+                });
     }
 
     /** Notes that others read from this replica, so that it wants each certificate at once for a while. */
@@ -94,9 +109,9 @@ public final class Horizon {
         return Math.max(node.now(), roundAt);
     }
 
-    /** Eager followers should have had a pulse of this time. */
+    /** Eager followers should have had a pulse of this time. Idle seals count too, since a read may take their frame. */
     public long certificateRoundAt() {
-        return certificateRoundAt;
+        return roundAt;
     }
 
     /** A majority should echo a pulse of this time at once. */
@@ -114,9 +129,8 @@ public final class Horizon {
     }
 
     /** Returns a time that no pulse so far has had, and that every later one will have reached. */
-    long beginRound(boolean certificate, boolean echo) {
+    long beginRound(boolean echo) {
         roundAt = pulseAt() + 1;
-        certificateRoundAt = certificate ? roundAt : certificateRoundAt;
         echoRoundAt = echo ? roundAt : echoRoundAt;
         return roundAt;
     }
@@ -141,6 +155,11 @@ public final class Horizon {
 
     boolean isListenedTo() {
         return listenedTo;
+    }
+
+    /** Sends a request with no table to a group's leader. */
+    void askAgain(int group, Ask ask) {
+        node.send(leaders.node(group), ask);
     }
 
     /** Sends a request and this node's table to a group's leader and, in case that has changed, to any of its replicas. */

@@ -11,6 +11,12 @@ final class Questions {
     private static final long UNANSWERED_MICROS = 30_000;
     /** The least time between questions to one group, which all waiting reads share. */
     private static final long GAP_MICROS = 5_000;
+    /** A leader that is silent for this long may have been replaced. Asking another replica may cost a new link. */
+    private static final long DOUBT_MICROS = 2 * UNANSWERED_MICROS;
+    /** The budget for reads of several groups is one question in this time, and so many may be saved up. */
+    private static final long BUDGET_MICROS = 8_000;
+
+    private static final int BURST = 32;
     /** After this long with another group, a node tries its usual one again. */
     private static final long AWAY_MICROS = 3_000_000;
 
@@ -26,6 +32,9 @@ final class Questions {
     private final long[] askedAt;
 
     private final long[] answeredAt;
+    private final long[] unansweredSince;
+    private final long[] tableSentAt;
+    private long budgetSpentUntil = NEVER;
     private long lastAnsweredAt = NEVER;
     private long listenAt = NEVER;
     private long listenedAt = NEVER;
@@ -39,9 +48,10 @@ final class Questions {
         this.nonce = node.host().random().nextLong();
         this.startedAt = node.now();
         this.askedAt = new long[node.settings().groupRoom()];
-        this.answeredAt = new long[askedAt.length];
         Arrays.fill(askedAt, NEVER);
-        Arrays.fill(answeredAt, NEVER);
+        this.answeredAt = askedAt.clone();
+        this.unansweredSince = askedAt.clone();
+        this.tableSentAt = askedAt.clone();
     }
 
     void receive(int from, Confirmation confirmation) {
@@ -94,15 +104,40 @@ final class Questions {
         confirm(group, NEVER, stamp);
     }
 
-    /** Asks sooner if the last question was from before a time. */
-    private void confirm(int group, long sinceMicros, long stamp) {
-        boolean unanswered = answeredAt[group] < askedAt[group];
-        long gap = askedAt[group] < sinceMicros ? GAP_MICROS : UNANSWERED_MICROS;
-        if (node.timers().isDue(askedAt[group] + gap)) {
-            askedAt[group] = node.now();
-            node.timers().wakeIn(UNANSWERED_MICROS);
-            horizon.ask(group, new Ask(node.self(), Ask.Kind.CONFIRM, stamp, node.now() + nonce), unanswered);
+    /**
+     * Whether the budget has room for a question on behalf of a read of several groups. When frames are late all such reads
+     * wait at once, and to ask each group for each node would make the leaders later still.
+     */
+    boolean mayAskAround() {
+        return node.timers().isDue(budgetSpentUntil - BURST * BUDGET_MICROS);
+    }
+
+    /** As {@link #confirm}, within that budget. */
+    void askAround(int group, long stamp) {
+        if (node.topology().hasGroup(group) && mayAskAround() && confirm(group, NEVER, stamp)) {
+            budgetSpentUntil = Math.max(budgetSpentUntil, node.now()) + BUDGET_MICROS;
         }
+    }
+
+    /** Asks sooner if the last question was from before a time, and returns whether it has asked. */
+    private boolean confirm(int group, long sinceMicros, long stamp) {
+        long gap = askedAt[group] < sinceMicros ? GAP_MICROS : UNANSWERED_MICROS;
+        if (!node.timers().isDue(askedAt[group] + gap)) {
+            return false;
+        }
+        if (answeredAt[group] >= unansweredSince[group]) {
+            unansweredSince[group] = node.now();
+        }
+        askedAt[group] = node.now();
+        node.timers().wakeIn(UNANSWERED_MICROS);
+        var ask = new Ask(node.self(), Ask.Kind.CONFIRM, stamp, node.now() + nonce);
+        if (node.now() - tableSentAt[group] < UNANSWERED_MICROS) {
+            horizon.askAgain(group, ask);
+        } else {
+            tableSentAt[group] = node.now();
+            horizon.ask(group, ask, node.now() - unansweredSince[group] >= DOUBT_MICROS);
+        }
+        return true;
     }
 
     /** Its own group, or else a hub's. */

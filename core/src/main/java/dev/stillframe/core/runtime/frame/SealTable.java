@@ -20,6 +20,12 @@ final class SealTable {
     private final Leaders leaders;
     private final long[] sealed;
     private final Word[] words;
+
+    // What each word comes to, so that a look at every group need not visit the words.
+    private final long[] wordSealed;
+    private final long[] leastHeard;
+    private final long[] mostDoubt;
+
     private long newest;
     private long wanted;
     private long othersWanted;
@@ -28,6 +34,10 @@ final class SealTable {
     private long otherChanges;
     private @Nullable Bulletin whole;
     private long wholeVersion;
+    private long roundsVersion = -1;
+    private long sealedByAll;
+    private long coveredByAll;
+    private long oldest;
 
     SealTable(Node node, Leaders leaders) {
         this.node = node;
@@ -35,6 +45,9 @@ final class SealTable {
         this.sealed = new long[node.settings().groupRoom()];
         this.words = new Word[sealed.length];
         Arrays.fill(words, Word.NONE);
+        this.wordSealed = new long[sealed.length];
+        this.leastHeard = new long[sealed.length];
+        this.mostDoubt = new long[sealed.length];
     }
 
     long sealed(int group) {
@@ -45,8 +58,21 @@ final class SealTable {
         return words[group];
     }
 
+    long wordSealed(int group) {
+        return wordSealed[group];
+    }
+
+    /** As {@link Word#leastHeard}. */
+    long leastHeard(int group, long bar) {
+        return leastHeard[group] >= bar ? leastHeard[group] : words[group].leastHeard(bar);
+    }
+
+    long mostDoubt(int group) {
+        return mostDoubt[group];
+    }
+
     Word[] copyOfWords() {
-        return Arrays.copyOf(words, node.topology().groups());
+        return Arrays.copyOf(words, node.topology().groupBound());
     }
 
     /** The latest seal of any group. */
@@ -87,11 +113,42 @@ final class SealTable {
         return least;
     }
 
+    /** The same for all groups, which a leader wants several times in each turn. */
+    long sealedByAll() {
+        refreshRounds();
+        return sealedByAll;
+    }
+
+    long coveredByAll() {
+        refreshRounds();
+        return coveredByAll;
+    }
+
+    /** The earliest seal of any group, also of one that lags. */
+    long oldest() {
+        refreshRounds();
+        return oldest;
+    }
+
+    private void refreshRounds() {
+        long version = sealChanges + otherChanges + node.topology().epoch();
+        if (version != roundsVersion) {
+            roundsVersion = version;
+            List<Integer> groups = node.topology().groupNumbers();
+            sealedByAll = sealedBy(groups);
+            coveredByAll = coveredBy(groups);
+            oldest = newest;
+            for (int group : groups) {
+                oldest = Math.min(oldest, sealed[group]);
+            }
+        }
+    }
+
     /** The frame that the words of all these groups cover, but for those that lag. */
     long coveredBy(List<Integer> groups) {
         long least = newest;
         for (int group : groups) {
-            least = isLagging(group) ? least : Math.min(least, words[group].leastHeard(newest - LAG_MICROS));
+            least = isLagging(group) ? least : Math.min(least, leastHeard(group, newest - LAG_MICROS));
         }
         return least;
     }
@@ -107,6 +164,9 @@ final class SealTable {
     void add(int group, Word word) {
         if (word.isAfter(words[group])) {
             words[group] = word;
+            wordSealed[group] = word.sealed();
+            leastHeard[group] = word.leastHeard(0);
+            mostDoubt[group] = word.mostDoubt();
             seal(group, word.sealed());
             otherChanges++;
         }
@@ -164,9 +224,12 @@ final class SealTable {
             int leader = in.below(Topology.MOST_REPLICAS);
             long term = in.varint();
             long stamp = base - in.varint();
-            Word word = Word.read(in, stamp);
-            if (topology.hasGroup(group)) {
-                leaders.learn(topology.node(group, leader), term);
+            boolean present = topology.hasGroup(group);
+            Word word = Word.read(in, stamp, present ? words[group] : Word.NONE);
+            if (present) {
+                if (term > leaders.term(group)) {
+                    leaders.learn(topology.node(group, leader), term);
+                }
                 seal(group, stamp);
                 add(group, word);
             }

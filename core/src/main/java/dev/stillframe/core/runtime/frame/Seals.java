@@ -101,13 +101,14 @@ public final class Seals {
         Topology topology = node.topology();
         boolean worded = drafts.turn();
         List<Integer> section = Sections.around(node.group(), topology);
-        int hub = horizon.leaders.node(Sections.hubOf(section, table));
+        int hubGroup = Sections.hubOf(section, table);
+        int hub = horizon.leaders.node(hubGroup);
         if (hub != node.self()) {
             toldWanted = Math.max(toldWanted, table.othersWanted());
         }
         // A wish that has been told and is still to come will be followed by a seal, which carries the next.
         boolean wish = table.wanted() > toldWanted && toldWanted < node.clock().now();
-        long covered = table.coveredBy(topology.groupNumbers());
+        long covered = table.coveredByAll();
         if (lone) {
             askSection(section);
         }
@@ -120,7 +121,7 @@ public final class Seals {
         }
         toldHub = hub;
         audience.turn(hold.ownSeal(), covered);
-        chase.turn(needed);
+        chase.turn(needed, hubGroup);
         horizon.lead(hub, audience.hasListeners());
     }
 
@@ -143,7 +144,7 @@ public final class Seals {
                 && settledWish < table.wanted()
                 && topology.readers().isEmpty();
         settledWish = last ? table.wanted() : settledWish;
-        if (toSection.take(table.sealedBy(topology.groupNumbers()), table.sealVersion(), urgent || last)) {
+        if (toSection.take(table.sealedByAll(), table.sealVersion(), urgent || last)) {
             toldWanted = table.wanted();
             section.stream()
                     .filter(group -> group != node.group())

@@ -1,15 +1,16 @@
 package dev.stillframe.core.runtime.frame;
 
-import com.fasterxml.jackson.core.JsonGenerator;
+import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.call.Refusal;
-import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +22,23 @@ public final class Tokens {
     private static final int TOKEN_BYTES = 24;
     private static final int TOKEN_CHARS = 32;
 
-    private final Mac mac;
+    private final Supplier<Secrets> secrets;
+    private Secrets keyed;
+    private Mac mac;
     private long lastFrame = -1;
     private String lastToken = "";
 
-    public Tokens(byte[] secret) {
+    public Tokens(Supplier<Secrets> secrets) {
+        this.secrets = secrets;
+        this.keyed = secrets.get();
+        this.mac = macOf(keyed.current());
+    }
+
+    private static Mac macOf(byte[] secret) {
         try {
-            mac = Mac.getInstance("HmacSHA256");
+            Mac mac = Mac.getInstance("HmacSHA256");
             mac.init(new SecretKeySpec(secret, mac.getAlgorithm()));
+            return mac;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has HmacSHA256", e);
         }
@@ -52,7 +62,7 @@ public final class Tokens {
             throw new Refusal(Code.BAD_TOKEN, "this is not a token: send back the \"token\" of an answer, unchanged");
         }
         long frame = new Decoder(bytes, 1, Long.BYTES).i64();
-        if (!MessageDigest.isEqual(bytes, sign(frame))) {
+        if (!MessageDigest.isEqual(bytes, sign(frame)) && !isOfAnotherSecret(bytes, frame)) {
             throw new Refusal(
                     Code.BAD_TOKEN,
                     "this cluster did not issue the token: it was altered, or is from another cluster or from before a restore");
@@ -60,11 +70,15 @@ public final class Tokens {
         return frame;
     }
 
-    /** Writes the fields that every answer has after its result. */
-    public void writeJson(Heights heights, long frame, JsonGenerator out) throws IOException {
-        heights.writeJson("heights", out);
-        out.writeStringField("frame", Long.toString(frame));
-        out.writeStringField("token", issue(frame));
+    /** Writes the fields that every answer has after its result, each after its comma. */
+    public void writeJson(Heights heights, long frame, JsonOutput out) {
+        out.bare(",\"heights\":");
+        heights.writeJson(out);
+        out.bare(",\"frame\":\"");
+        out.number(frame);
+        out.bare("\",\"token\":\"");
+        out.bare(issue(frame));
+        out.write('"');
     }
 
     private static byte[] decode(String token) {
@@ -75,7 +89,20 @@ public final class Tokens {
         }
     }
 
+    private boolean isOfAnotherSecret(byte[] token, long frame) {
+        return keyed.vouchingFor(frame).anyMatch(secret -> MessageDigest.isEqual(token, sign(macOf(secret), frame)));
+    }
+
+    @SuppressWarnings("ReferenceEquality")
     private byte[] sign(long frame) {
+        if (secrets.get() != keyed) {
+            keyed = secrets.get();
+            mac = macOf(keyed.current());
+        }
+        return sign(mac, frame);
+    }
+
+    private static byte[] sign(Mac mac, long frame) {
         Encoder out = new Encoder(TOKEN_BYTES).u8(VERSION).i64(frame);
         mac.update(out.buffer(), 0, SIGNED_BYTES);
         return out.raw(mac.doFinal(), 0, TOKEN_BYTES - SIGNED_BYTES).toBytes();

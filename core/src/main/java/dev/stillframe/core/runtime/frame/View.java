@@ -12,6 +12,7 @@ import dev.stillframe.core.runtime.frame.Anchors.Bound;
  * @param newest the latest seal of any group
  * @param live the groups that are not left out
  * @param liveEarliest the earliest frame at which those are in order
+ * @param vouchedAt all that any group had acknowledged by this time is in the stable frame, which is in order for all
  * @param wallLeadMicros how far the wall clock was ahead of the monotonic one
  * @param leastWallLeadMicros the least that it has been ahead within the staleness limit, since it last jumped
  */
@@ -26,14 +27,33 @@ record View(
         Bound[] reached,
         Bound[] youngest,
         Bound anchor,
+        long vouchedAt,
         long wallLeadMicros,
         long leastWallLeadMicros) {
     static final long UNKNOWN = Long.MAX_VALUE;
     static final View NONE = new View(
-            0, new Word[0], new Word[0], 0, 0, new Heights(0), 0, new Bound[0], new Bound[0], Bound.NONE, 0, 0);
+            0,
+            new Word[0],
+            new Word[0],
+            0,
+            0,
+            new Heights(0),
+            0,
+            new Bound[0],
+            new Bound[0],
+            Bound.NONE,
+            Long.MIN_VALUE,
+            0,
+            0);
 
     static Word wordOf(int group, Word[] words) {
         return group < words.length ? words[group] : Word.NONE;
+    }
+
+    /** Whether a run meets every rule of its {@link Choice} whichever groups it touched, as nearly all do. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean vouchesFor(long frame, Word[] by, long sinceMicros, Heights touched) {
+        return frame == stable && by == stableWords && vouchedAt >= sinceMicros && touched.next(by.length) < 0;
     }
 
     /** A frame that has all that a group had acknowledged by a time on this node's clock, or {@link #UNKNOWN}. */

@@ -27,16 +27,31 @@ record Word(long sealed, long number, int groups, long heard, long doubt, List<L
     /** A group with an earlier seal than the rest, or a later doubt. */
     record Lag(int group, long heard, long doubt) {}
 
-    /** Stamps travel as their distance below a later one, which is mostly one byte. */
-    static Word read(Decoder in, long later) {
+    /**
+     * Gives {@code known} unless what it reads is newer. Stamps travel as their distance below a later one, which is mostly
+     * one byte.
+     */
+    static Word read(Decoder in, long later, Word known) {
         long sealed = later - in.varint();
+        long number = in.varint();
+        if (!known.isBefore(sealed, number)) {
+            skipVarints(in, 3);
+            skipVarints(in, 3L * in.count());
+            return known;
+        }
         return new Word(
                 sealed,
-                in.varint(),
+                number,
                 in.below(Topology.MOST_GROUPS + 1),
                 sealed - in.varint(),
                 sealed - in.varint(),
                 in.list(lag -> new Lag(lag.below(Topology.MOST_GROUPS), sealed - lag.varint(), sealed - lag.varint())));
+    }
+
+    private static void skipVarints(Decoder in, long count) {
+        for (long left = count; left > 0; left--) {
+            var _ = in.varint();
+        }
     }
 
     void write(Encoder out, long later) {
@@ -53,11 +68,16 @@ record Word(long sealed, long number, int groups, long heard, long doubt, List<L
     }
 
     boolean isAfter(Word other) {
-        return sealed != other.sealed ? sealed > other.sealed : number > other.number;
+        return other.isBefore(sealed, number);
+    }
+
+    private boolean isBefore(long otherSealed, long otherNumber) {
+        return sealed != otherSealed ? sealed < otherSealed : number < otherNumber;
     }
 
     long heardOf(int group) {
-        for (Lag lag : exceptions) {
+        for (int i = 0; i < exceptions.size(); i++) {
+            Lag lag = exceptions.get(i);
             if (lag.group() == group) {
                 return lag.heard();
             }
@@ -66,7 +86,8 @@ record Word(long sealed, long number, int groups, long heard, long doubt, List<L
     }
 
     long doubtOf(int group) {
-        for (Lag lag : exceptions) {
+        for (int i = 0; i < exceptions.size(); i++) {
+            Lag lag = exceptions.get(i);
             if (lag.group() == group) {
                 return Math.max(doubt, lag.doubt());
             }
@@ -79,7 +100,7 @@ record Word(long sealed, long number, int groups, long heard, long doubt, List<L
         long least = touched.next(groups) < 0 ? heard : 0;
         for (int i = 0; i < exceptions.size(); i++) {
             Lag lag = exceptions.get(i);
-            least = touched.next(lag.group()) == lag.group() ? Math.min(least, lag.heard()) : least;
+            least = touched.has(lag.group()) ? Math.min(least, lag.heard()) : least;
         }
         return least;
     }
@@ -89,7 +110,7 @@ record Word(long sealed, long number, int groups, long heard, long doubt, List<L
         long most = doubt;
         for (int i = 0; i < exceptions.size(); i++) {
             Lag lag = exceptions.get(i);
-            most = touched.next(lag.group()) == lag.group() ? Math.max(most, lag.doubt()) : most;
+            most = touched.has(lag.group()) ? Math.max(most, lag.doubt()) : most;
         }
         return most;
     }

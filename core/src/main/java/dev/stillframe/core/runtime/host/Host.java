@@ -2,6 +2,7 @@ package dev.stillframe.core.runtime.host;
 
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.runtime.call.Request;
 import java.util.random.RandomGenerator;
 
 /** A replica's clocks, randomness, links and disk. One thread calls the replica, and the replica calls these. */
@@ -12,9 +13,9 @@ public interface Host {
     /** The time since 1970 by the wall clock, which may be wrong and may jump. */
     long wallMicros();
 
-    /** The processor time that the replica's thread has used. Code takes none in a simulation. */
-    default long cpuMicros() {
-        return 0;
+    /** For a host that has no threads for lanes: what a step of this read takes there. */
+    default StepCost costOfStep(Request call) {
+        return StepCost.FREE;
     }
 
     /** Differs from one start to the next. */

@@ -1,6 +1,7 @@
 package dev.stillframe.core.runtime.link;
 
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.metrics.Counter;
@@ -18,6 +19,10 @@ public final class Outbox {
     /** A batch of this size leaves at once. Every peer may have one open, and nothing else bounds their sum. */
     private static final int FULL_BATCH_BYTES = 256 << 10;
 
+    /** How long parked messages wait for a ride. It is more than the time between a busy group's blocks. */
+    private static final long PARKED_MICROS = 30_000;
+
+    private final Owner owner = Owner.current();
     private final Host host;
     private final int self;
     private final Settings settings;
@@ -25,8 +30,10 @@ public final class Outbox {
     private final Counters counters;
     private final @Nullable Encoder[] batches;
     private final BitSet open = new BitSet();
+    private final BitSet parked = new BitSet();
     private final ArrayDeque<byte[]> ownBatches = new ArrayDeque<>();
     private Encoder scratch = new Encoder();
+    private long parkedAt;
 
     public Outbox(Settings settings, Host host, LongSupplier clock, Counters counters) {
         this.host = host;
@@ -38,6 +45,7 @@ public final class Outbox {
     }
 
     public void send(int node, LinkMessage message) {
+        owner.check();
         message.write(scratch.truncate(0));
         send(node, message.tag(), scratch);
         if (scratch.size() > KEPT_BUFFER_BYTES) {
@@ -46,11 +54,13 @@ public final class Outbox {
     }
 
     public void send(Route route, LinkMessage message) {
+        owner.check();
         send(route.detour(), route.detour() == route.node() ? message : Via.of(self, route.node(), message));
     }
 
     /** What is sent to a node that has left is lost. */
     public void send(int node, Tag tag, Encoder body) {
+        owner.check();
         if (!settings.topology().hasNode(node)) {
             return;
         }
@@ -59,14 +69,36 @@ public final class Outbox {
             batch = new Encoder(256);
             batches[node] = batch;
         }
-        if (!open.get(node)) {
-            open.set(node);
+        if (!open.get(node) && !parked.get(node)) {
             batch.truncate(0).i64(0);
         }
+        open.set(node);
+        parked.clear(node);
         batch.u8(tag.ordinal()).varint(body.size()).raw(body.buffer(), 0, body.size());
         if (batch.size() >= FULL_BATCH_BYTES) {
             flush(node);
         }
+    }
+
+    /** Leaves a message for the next batch that goes to another node anyway. If none does, it goes after a while. */
+    public void park(int node, LinkMessage message) {
+        boolean going = open.get(node);
+        parkedAt = parked.isEmpty() ? host.monotonicMicros() : parkedAt;
+        send(node, message);
+        if (!going && open.get(node)) {
+            open.clear(node);
+            parked.set(node);
+        }
+    }
+
+    /** When to call {@link #sendParked}, on the monotonic clock. */
+    public long parkedUntil() {
+        return parked.isEmpty() ? Long.MAX_VALUE : parkedAt + PARKED_MICROS;
+    }
+
+    public void sendParked() {
+        open.or(parked);
+        parked.clear();
     }
 
     /** Whether a batch is going to this node anyway, so that another message would ride for free. */
@@ -82,18 +114,24 @@ public final class Outbox {
         return ownBatches.poll();
     }
 
+    public boolean isEmpty() {
+        return open.isEmpty() && ownBatches.isEmpty();
+    }
+
     public boolean hasOwn() {
         return open.get(self) || !ownBatches.isEmpty();
     }
 
     /** Sends every batch. */
     public void flush() {
+        owner.check();
         for (int node = open.nextSetBit(0); node >= 0; node = open.nextSetBit(node + 1)) {
             flush(node);
         }
     }
 
     private void flush(int node) {
+        owner.check();
         Encoder batch = Objects.requireNonNull(batches[node]);
         open.clear(node);
         batch.setI64(0, clock.getAsLong());

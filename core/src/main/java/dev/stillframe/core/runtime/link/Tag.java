@@ -44,4 +44,7 @@ public enum Tag {
     VITALS,
 
     PING,
+    WALL_READING,
+    RELAY_SUBSCRIBE,
+    RELAYED_BLOCKS,
 }

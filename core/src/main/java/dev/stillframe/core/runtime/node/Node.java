@@ -8,6 +8,7 @@ import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Outbox;
 import dev.stillframe.core.runtime.metrics.Counters;
+import dev.stillframe.core.runtime.time.AgreedTime;
 import dev.stillframe.core.runtime.time.ClusterClock;
 import dev.stillframe.core.runtime.time.Load;
 import dev.stillframe.core.runtime.time.Timers;
@@ -18,7 +19,9 @@ public record Node(
         Host host,
         Timers timers,
         ClusterClock clock,
+        AgreedTime time,
         Outbox outbox,
+        Peers peers,
         Counters counters,
         Memory memory) {
     public static Node of(Settings settings, Host host) {
@@ -30,7 +33,9 @@ public record Node(
                 host,
                 timers,
                 clock,
+                new AgreedTime(timers, clock),
                 new Outbox(settings, host, clock::now, counters),
+                new Peers(settings.nodeRoom(), timers),
                 counters,
                 new Memory(settings));
     }

@@ -62,6 +62,10 @@ public record Vitals(
                 in.list(Decoder::string));
     }
 
+    public Vitals withWarnings(List<String> others) {
+        return new Vitals(atMicros, role, term, height, lagMs, ready, reads, updates, calls, failures, others);
+    }
+
     @Override
     public Tag tag() {
         return Tag.VITALS;

@@ -1,9 +1,12 @@
 package dev.stillframe.core.runtime.time;
 
+import dev.stillframe.core.base.thread.Owner;
+
 /** The monotonic clock, pulled forward by every cluster clock and stamp that this node hears. */
 public final class ClusterClock {
     private static final long UNSET = Long.MIN_VALUE;
 
+    private final Owner owner = Owner.current();
     private final Timers timers;
     private long offset = UNSET;
 
@@ -18,11 +21,13 @@ public final class ClusterClock {
 
     /** Microseconds, or 0 while the clock is not set. */
     public long now() {
+        owner.check();
         return isSet() ? timers.now() + offset : 0;
     }
 
     /** Takes another clock's reading, where 0 stands for none. */
     public void hear(long reading) {
+        owner.check();
         if (reading > 0) {
             offset = Math.max(offset, reading - timers.now());
         }

@@ -1,11 +1,13 @@
 package dev.stillframe.core.runtime.time;
 
+import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.runtime.host.Host;
 
 /** The time of the current turn, and the earliest time at which any protocol needs another. */
 public final class Timers {
     private static final long LONGEST_WAIT_MICROS = 1_000_000;
 
+    private final Owner owner = Owner.current();
     private final Host host;
     private long now;
     private long wakeAt;
@@ -15,12 +17,13 @@ public final class Timers {
 
     public Timers(Host host) {
         this.host = host;
-        this.load = new Load(host::cpuMicros);
+        this.load = new Load();
         this.now = host.monotonicMicros();
     }
 
     /** Reads the monotonic clock for an onlooker. No turn need follow, so the time until the next is not work. */
     public void glance() {
+        owner.check();
         now = host.monotonicMicros();
     }
 
@@ -31,6 +34,7 @@ public final class Timers {
     }
 
     public Load load() {
+        owner.check();
         return load;
     }
 
@@ -46,10 +50,11 @@ public final class Timers {
     }
 
     public void wakeAt(long micros) {
+        owner.check();
         wakeAt = Math.min(wakeAt, micros);
     }
 
-    /** Zero asks for the next turn at once, even on a paced node: there is work left over. */
+    /** Zero asks for the next turn at once: there is work left over. */
     public void wakeIn(long micros) {
         hurried |= micros <= 0;
         wakeAt(now + Math.min(micros, LONGEST_WAIT_MICROS));
@@ -57,10 +62,16 @@ public final class Timers {
 
     /** Whether a time has come. If it has not, there will be a turn when it does. */
     public boolean isDue(long micros) {
+        owner.check();
         if (micros > now) {
             wakeAt(micros);
         }
         return micros <= now;
+    }
+
+    /** Whether a turn has been asked for within this long from now. */
+    public boolean wakesWithin(long micros) {
+        return wakeAt <= now + micros;
     }
 
     /** Ends a turn. */

@@ -1,5 +1,6 @@
 package dev.stillframe.core.sandbox.guest;
 
+import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.sandbox.Meter;
 import java.math.BigDecimal;
 import java.util.Comparator;
@@ -17,11 +18,11 @@ public final class Comparators {
     private Comparators() {}
 
     public static Comparator<?> naturalOrder() {
-        return NATURAL;
+        return Version1.isReplaying() ? Comparator.<String>naturalOrder() : NATURAL;
     }
 
     public static Comparator<?> reverseOrder() {
-        return NATURAL.reversed();
+        return Version1.isReplaying() ? Comparator.<String>reverseOrder() : NATURAL.reversed();
     }
 
     public static <T> Comparator<T> comparing(Function<T, Comparable<Object>> key) {

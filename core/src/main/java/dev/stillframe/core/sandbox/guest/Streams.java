@@ -1,5 +1,6 @@
 package dev.stillframe.core.sandbox.guest;
 
+import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.sandbox.Meter;
 import java.util.Collection;
 import java.util.List;
@@ -45,8 +46,10 @@ public final class Streams {
         return stream.filter(_ -> drawn(ELEMENT_BYTES));
     }
 
+    /** The JDK's own, which 0.1.0 used, compares only neighbours in a sorted stream, and so can keep repeats. */
     public static <T> Stream<T> distinct(Stream<T> stream) {
-        return stream.peek(Costs::compare).filter(new MeteredSet<T>()::add);
+        Stream<T> paid = stream.peek(Costs::compare);
+        return Version1.isReplaying() ? paid.distinct() : paid.filter(new MeteredSet<T>()::add);
     }
 
     public static IntStream distinct(IntStream stream) {
@@ -63,8 +66,10 @@ public final class Streams {
 
     public static <T> Stream<T> concat(Stream<? extends T> first, Stream<? extends T> second) {
         Stream<T> both = Stream.concat(first, second);
-        return StreamSupport.stream(new Concatenation<>(both.spliterator()), false)
-                .onClose(both::close);
+        return Version1.isReplaying()
+                ? both
+                : StreamSupport.stream(new Concatenation<>(both.spliterator()), false)
+                        .onClose(both::close);
     }
 
     public static <T> Collector<T, ?, List<T>> toList() {

@@ -5,13 +5,14 @@ import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.PastReleases;
-import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Header;
@@ -26,12 +27,14 @@ import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Result;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +66,7 @@ public final class BlockRun {
     private final Receipts receipts;
     private final boolean hasOldReceipts;
     private final WritableRows recorded = new RecordedRows();
+    private final MessageDigest sha256 = Sha256.create();
     private final List<Item> items = new ArrayList<>();
     private final Encoder shown = new Encoder();
     private final Encoder effects = new Encoder();
@@ -70,6 +74,7 @@ public final class BlockRun {
     private @Nullable Leap oldestLeap;
     private Regime regime;
 
+    private long salt = Fingerprint.UNSALTED;
     private long ids;
     private int updates;
     private long addedBytes;
@@ -84,7 +89,7 @@ public final class BlockRun {
         this.catalog = catalog;
         this.stamp = Math.max(opening.proposedStamp(), previous.stamp() + 1);
         this.runningMicros = before.runningMicros() + Math.min(stamp - previous.stamp(), Block.LONGEST_STEP_MICROS);
-        this.base = previous.state();
+        this.base = previous.knownState();
         this.roomy = isRoomy(settings, base);
         this.draft = opening.format() == 1 ? base.edit(roomy) : new Overlay(base);
         this.regime = previous.header().regime();
@@ -131,7 +136,12 @@ public final class BlockRun {
 
     /** About the most that the state takes by now. */
     public long stateBytes() {
-        return base.bytes() + addedBytes();
+        return base.bytes() + addedBytes + HeapBytes.of(effects.size());
+    }
+
+    /** What one more reply would add to that. A block's replies share a row, which may come to need whole pages. */
+    public long growthByReply(int bytes) {
+        return HeapBytes.of((long) effects.size() + bytes) - HeapBytes.of(effects.size());
     }
 
     public Regime regime() {
@@ -165,7 +175,7 @@ public final class BlockRun {
     /** The receipt of an earlier copy of an update. {@code view} is of the previous height. */
     public @Nullable Receipt findReceipt(ReceiptIndex index, ReceiptIndex.View view, String shard, Identity identity) {
         Shelf shelf = Shelf.of(shard, identity);
-        ReceiptId id = ReceiptId.of(identity);
+        ReceiptId id = receipts.idOf(identity);
         Receipt receipt = receipts.findGathered(shelf, id);
         receipt = receipt != null ? receipt : index.find(view, shelf, id);
         return receipt == null && hasOldReceipts ? OldReceipts.find(base, settings.group(), shard, identity) : receipt;
@@ -178,7 +188,9 @@ public final class BlockRun {
 
     /** Runs an update on the state so far, and changes nothing. */
     public Execution execute(Task task, long time, Answers answers, Limits limits) {
-        return new UpdateRun(task, new Transaction(draft, ids), answers, time, settings, limits).run();
+        return new UpdateRun(task, new Transaction(draft, ids), answers, time, settings, limits, regime)
+                .run()
+                .keyedBy(task.shardKeyHash());
     }
 
     /** Runs an update with what its leader was told, and changes nothing. Null if it cannot even start. */
@@ -205,11 +217,15 @@ public final class BlockRun {
                 receipts.adopt(adopt.shard(), adopt.bundle());
                 addedBytes += adopt.bundle().length;
             }
+            case Item.Inherit inherit -> {
+                receipts.inherit(inherit.shard(), inherit.bundle());
+                addedBytes += inherit.bundle().length;
+            }
+            case Item.Thin thin -> receipts.replace(thin.key(), thin.bundle());
             case Item.Enter enter -> regime = enter.regime();
             case Item.Place place -> {
-                List<Release> releases =
-                        Deployment.of(draft.get(Deployment.key())).releases();
-                draft.put(Deployment.key(), new Deployment(releases, place.homes()).toBytes());
+                Deployment before = Deployment.of(draft.get(Deployment.key()));
+                draft.put(Deployment.key(), before.with(place.homes()).toBytes());
                 regime = new Regime(regime.version(), regime.epoch() + 1);
                 Item.write(place, shown);
             }
@@ -262,8 +278,13 @@ public final class BlockRun {
             case Item.Call call
             when opening.format() == 1 ->
                 receipts.count(OldReceipts.store(
-                        draft, receiptOf(call, result), call.shard(), call.identity(), runningMicros, updates));
-            case Item.Call call -> receipts.add(call.shard(), call.identity(), receiptOf(call, result));
+                        draft,
+                        receiptOf(call, execution, result),
+                        call.shard(),
+                        call.identity(),
+                        runningMicros,
+                        updates));
+            case Item.Call call -> receipts.add(call.shard(), call.identity(), receiptOf(call, execution, result));
             case Item.Delivery delivery -> acknowledge(delivery.message(), result, sent);
         }
         items.add(item);
@@ -276,11 +297,24 @@ public final class BlockRun {
         return effect;
     }
 
-    public Receipt receiptOf(Item.Call call, Result result) {
-        Identity.Key key = call.identity() instanceof Identity.Key given ? given : new Identity.Key("", 0, 0);
+    /** What this block would know a keyed update by. {@code argument} is the request's, as its codec stores it. */
+    public Identity.Key identityOf(String key, Request request, byte[] argument) {
+        if (salt == Fingerprint.UNSALTED && regime.version() >= Version.THIRD) {
+            salt = Fingerprint.saltOf(settings.signingKey(), stamp);
+        }
+        return new Identity.Key(
+                key,
+                salt,
+                Fingerprint.hash(salt, request, request.argument(), sha256),
+                Fingerprint.hash(salt, request, argument, sha256));
+    }
+
+    public Receipt receiptOf(Item.Call call, @Nullable Execution execution, Result result) {
         return new Receipt(
-                key.typed(),
-                key.understood(),
+                call.identity() instanceof Identity.Key key
+                        ? new Fingerprint(call.caller(), call.method(), key.salt(), key.typed(), key.understood())
+                        : Fingerprint.NONE,
+                execution == null ? OptionalLong.empty() : execution.shardKeyHash(),
                 settings.group(),
                 height(),
                 stamp,

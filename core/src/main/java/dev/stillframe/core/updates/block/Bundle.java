@@ -3,7 +3,12 @@ package dev.stillframe.core.updates.block;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The receipts that one block added to one {@link Shelf}, as one row. So the tree is written once for all of them.
  *
  * <pre>
- * time (8 bytes) | count | each id (12) | group | height | stamp (8) | each: for a key two hashes (4, 4), reads, reply
+ * time (8 bytes) | if salted: 0, salt (8) | count | each id (12) | group | height | stamp (8)
+ *     | each: for a key its call (see {@link Fingerprints}), reads, reply
  * </pre>
  *
  * The time is the running time at which keys were stored, or the stamp at which the last of some attempts expires.
@@ -22,17 +28,25 @@ final class Bundle {
 
     private static final int INDEXED_BYTES = 14;
 
+    /** It stands where an unsalted bundle has its count, which is never zero. */
+    private static final int SALTED = 0;
+
     private Bundle() {}
 
     /** All the receipts are of one block. */
     static byte[] of(SequencedMap<ReceiptId, Receipt> receipts, boolean keyed, long time) {
-        Encoder out = new Encoder(64 + 32 * receipts.size()).i64(time).list(receipts.keySet(), ReceiptId::write);
         Receipt first = receipts.firstEntry().getValue();
+        Encoder out = new Encoder(96 + 40 * receipts.size()).i64(time);
+        if (first.fingerprint().salt() != Fingerprint.UNSALTED) {
+            out.u8(SALTED).i64(first.fingerprint().salt());
+        }
+        out.list(receipts.keySet(), ReceiptId::write);
         out.varint(first.group()).varint(first.height()).i64(first.stamp());
+        var calls = new Fingerprints.Writer();
         var replies = new ReplyShapes.Writer();
         for (Receipt receipt : receipts.values()) {
             if (keyed) {
-                out.i32((int) receipt.typed()).i32((int) receipt.understood());
+                calls.write(receipt, out);
             }
             ReadFrame.writeOptional(receipt.reads(), out);
             replies.write(receipt.result(), out);
@@ -72,25 +86,58 @@ final class Bundle {
         for (int i = 0, count = in.count(); i < count; i++) {
             index = ReceiptId.read(in).equals(id) ? i : index;
         }
+        return index < 0 ? null : receipts(in, saltOf(bundle), keyed, index + 1).getLast();
+    }
+
+    static boolean isSalted(byte[] bundle) {
+        return bundle[Long.BYTES] == SALTED;
+    }
+
+    /** Divides a bundle of keys into one for each part that a receipt is in. They keep their time. */
+    static <P> SequencedMap<P, byte[]> divide(byte[] bundle, Function<Receipt, P> partOf) {
+        Decoder in = ids(bundle);
+        List<ReceiptId> ids = in.list(ReceiptId::read);
+        Iterator<Receipt> receipts =
+                receipts(in, saltOf(bundle), true, ids.size()).iterator();
+        SequencedMap<P, SequencedMap<ReceiptId, Receipt>> parts = new LinkedHashMap<>();
+        for (ReceiptId id : ids) {
+            Receipt receipt = receipts.next();
+            parts.computeIfAbsent(partOf.apply(receipt), _ -> new LinkedHashMap<>())
+                    .put(id, receipt);
+        }
+        SequencedMap<P, byte[]> bundles = new LinkedHashMap<>();
+        parts.forEach((part, own) -> bundles.put(part, parts.size() == 1 ? bundle : of(own, true, timeOf(bundle))));
+        return bundles;
+    }
+
+    /** The first receipts, from a decoder that has passed the ids. */
+    private static List<Receipt> receipts(Decoder in, long salt, boolean keyed, int count) {
         int group = in.below(Integer.MAX_VALUE);
         long height = in.varint();
         long stamp = in.i64();
+        var calls = new Fingerprints.Reader(salt);
         var replies = new ReplyShapes.Reader();
-        Receipt receipt = null;
-        for (int i = 0; i <= index; i++) {
-            receipt = new Receipt(
-                    keyed ? in.i32() : 0,
-                    keyed ? in.i32() : 0,
+        List<Receipt> receipts = new ArrayList<>(count);
+        while (receipts.size() < count) {
+            Fingerprints.Call call = keyed ? calls.read(in) : Fingerprints.Call.NONE;
+            receipts.add(new Receipt(
+                    call.fingerprint(),
+                    call.shardKeyHash(),
                     group,
                     height,
                     stamp,
                     ReadFrame.readOptional(in),
-                    replies.read(in));
+                    replies.read(in)));
         }
-        return receipt;
+        return receipts;
+    }
+
+    private static long saltOf(byte[] bundle) {
+        return isSalted(bundle) ? new Decoder(bundle, Long.BYTES + 1, Long.BYTES).i64() : Fingerprint.UNSALTED;
     }
 
     private static Decoder ids(byte[] bundle) {
-        return new Decoder(bundle, Long.BYTES, bundle.length - Long.BYTES);
+        int start = isSalted(bundle) ? 2 * Long.BYTES + 1 : Long.BYTES;
+        return new Decoder(bundle, start, bundle.length - start);
     }
 }

@@ -6,6 +6,7 @@ import dev.stillframe.core.group.run.Logged;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Result;
+import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param result its value, what it threw, the refusal that stopped it, or null if it waits for an answer
  * @param steps how many counted steps it took
+ * @param shardKeyHash that of its {@link Task}
  */
-public record Execution(Transaction transaction, @Nullable Result result, long steps, Logged logged) {
+public record Execution(
+        Transaction transaction, @Nullable Result result, long steps, Logged logged, OptionalLong shardKeyHash) {
+    public Execution(Transaction transaction, @Nullable Result result, long steps, Logged logged) {
+        this(transaction, result, steps, logged, OptionalLong.empty());
+    }
+
+    Execution keyedBy(OptionalLong hash) {
+        return new Execution(transaction, result, steps, logged, hash);
+    }
+
     /** Never zero. Replicas compare these to find the update in which they differ, and the digest has the last word. */
     public int check() {
         var crc = new CRC32C();

@@ -5,8 +5,13 @@ import dev.stillframe.core.base.wire.Encoder;
 
 /** What tells a client's update from another, so that it runs once however often it is sent. */
 public sealed interface Identity {
-    /** A client's idempotency key, with short hashes of the call as it was typed and as it was understood. */
-    record Key(String key, long typed, long understood) implements Identity {}
+    /** A client's idempotency key, with the numbers of its call's {@link Fingerprint}. */
+    record Key(String key, long salt, long typed, long understood) implements Identity {
+        /** Enough to look for its receipt. */
+        public Key(String key) {
+            this(key, Fingerprint.UNSALTED, 0, 0);
+        }
+    }
 
     /**
      * What the first node calls one request, so that it can send it again to a new leader.
@@ -27,13 +32,23 @@ public sealed interface Identity {
     }
 
     static Identity read(Decoder in) {
-        return in.bool() ? new Key(in.string(), in.i64(), in.i64()) : Attempt.read(in);
+        return switch (in.below(3)) {
+            case 0 -> Attempt.read(in);
+            case 1 -> new Key(in.string(), Fingerprint.UNSALTED, in.i64(), in.i64());
+            default -> new Key(in.string(), in.i64(), Fingerprint.readHash(in), Fingerprint.readHash(in));
+        };
     }
 
     default void write(Encoder out) {
         switch (this) {
-            case Key key -> out.bool(true).string(key.key()).i64(key.typed()).i64(key.understood());
-            case Attempt attempt -> attempt.writeTo(out.bool(false));
+            case Key key
+            when key.salt() == Fingerprint.UNSALTED ->
+                out.u8(1).string(key.key()).i64(key.typed()).i64(key.understood());
+            case Key key -> {
+                Fingerprint.writeHash(key.typed(), out.u8(2).string(key.key()).i64(key.salt()));
+                Fingerprint.writeHash(key.understood(), out);
+            }
+            case Attempt attempt -> attempt.writeTo(out.u8(0));
         }
     }
 }

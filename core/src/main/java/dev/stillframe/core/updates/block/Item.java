@@ -85,14 +85,20 @@ public sealed interface Item {
     /** Stores the value of a row of a moved shard's keyed {@link Shelf}. It serves retries from the next block on. */
     record Adopt(String shard, byte[] bundle) implements Item {}
 
-    /** Deletes a row of the keyed {@link Shelf} of a shard that is not this group's. */
+    /** As {@link Adopt}, for keys that another shard of this group had. They keep their remaining time. */
+    record Inherit(String shard, byte[] bundle) implements Item {}
+
+    /** Replaces a row of a keyed {@link Shelf} by the part that its shard still needs. */
+    record Thin(byte[] key, byte[] bundle) implements Item {}
+
+    /** Deletes a row of the keyed {@link Shelf} that no shard of this group needs. */
     record Disown(byte[] key) implements Item {}
 
     /** Replaces the group's word on where shards lie. */
     record Place(Homes homes) implements Item {}
 
     static Item read(Decoder in) {
-        return switch (in.below(15)) {
+        return switch (in.below(17)) {
             case 0 -> new Call(in.string(), in.string(), in.bytes(), in.string(), Identity.read(in), Inputs.read(in));
             case 1 -> new Delivery(Message.read(in), Inputs.read(in));
             case 2 -> new Prune(Channel.read(in), in.varint());
@@ -107,6 +113,8 @@ public sealed interface Item {
             case 12 -> new Adopt(in.string(), in.bytes());
             case 13 -> new Disown(in.bytes());
             case 14 -> new Place(Homes.read(in));
+            case 15 -> new Inherit(in.string(), in.bytes());
+            case 16 -> new Thin(in.bytes(), in.bytes());
             default -> new Purge(in.i64(), in.below(Integer.MAX_VALUE));
         };
     }
@@ -136,6 +144,8 @@ public sealed interface Item {
             case Adopt adopt -> out.u8(12).string(adopt.shard()).bytes(adopt.bundle());
             case Disown disown -> out.u8(13).bytes(disown.key());
             case Place place -> place.homes().write(out.u8(14));
+            case Inherit inherit -> out.u8(15).string(inherit.shard()).bytes(inherit.bundle());
+            case Thin thin -> out.u8(16).bytes(thin.key()).bytes(thin.bundle());
             case Purge purge -> out.u8(8).i64(purge.prefix()).varint(purge.rows());
         }
         if (item instanceof Update update) {

@@ -7,6 +7,7 @@ import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Result;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Receipts as blocks of format 1 stored them, in a row or two each. Later blocks find and forget those that are left. */
@@ -34,15 +35,21 @@ final class OldReceipts {
     static Receipt read(byte[] row, int group) {
         Decoder in = new Decoder(row);
         return new Receipt(
-                in.i64(), in.i64(), group, in.varint(), in.i64(), ReadFrame.readOptional(in), Result.read(in));
+                Fingerprint.unsalted(in.i64(), in.i64()),
+                OptionalLong.empty(),
+                group,
+                in.varint(),
+                in.i64(),
+                ReadFrame.readOptional(in),
+                Result.read(in));
     }
 
     /** Stores a receipt, and returns by how much the idempotency keys grew. */
     static long store(
             WritableRows state, Receipt receipt, String shard, Identity identity, long runningMicros, int index) {
         Encoder row = new Encoder()
-                .i64(receipt.typed())
-                .i64(receipt.understood())
+                .i64(receipt.fingerprint().typed())
+                .i64(receipt.fingerprint().understood())
                 .varint(receipt.height())
                 .i64(receipt.stamp());
         ReadFrame.writeOptional(receipt.reads(), row);

@@ -1,10 +1,9 @@
 package dev.stillframe.core.updates.block;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.runtime.call.Heights;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** The frame at which an update's reads ran, and the heights that they used. */
@@ -20,8 +19,9 @@ public record ReadFrame(long frame, Heights heights) {
         }
     }
 
-    public void writeJson(JsonGenerator out) throws IOException {
-        out.writeStringField("read_frame", Long.toString(frame));
-        heights.writeJson("read_heights", out);
+    /** Two fields, each after its comma. */
+    public void writeJson(JsonOutput out) {
+        out.bare(",\"read_frame\":\"" + frame + "\",\"read_heights\":");
+        heights.writeJson(out);
     }
 }

@@ -1,7 +1,9 @@
 package dev.stillframe.core.updates.block;
 
+import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.WritableRows;
+import java.security.MessageDigest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,9 @@ final class Receipts {
     private final long height;
     private final long runningMicros;
     private final Map<Shelf, Gathered> gathered = new LinkedHashMap<>();
+    private final MessageDigest sha256 = Sha256.create();
+    private String lastKey = "";
+    private @Nullable ReceiptId lastId;
     private int bundles;
     private long keyBytes;
 
@@ -44,9 +49,21 @@ final class Receipts {
         keyBytes += moreKeyBytes;
     }
 
+    /** A key is hashed once for its search and its receipt. */
+    ReceiptId idOf(Identity identity) {
+        if (!(identity instanceof Identity.Key key)) {
+            return ReceiptId.of(identity);
+        }
+        if (lastId == null || !key.key().equals(lastKey)) {
+            lastKey = key.key();
+            lastId = ReceiptId.of(lastKey, sha256);
+        }
+        return lastId;
+    }
+
     void add(String shard, Identity identity, Receipt receipt) {
         Gathered own = gathered.computeIfAbsent(Shelf.of(shard, identity), _ -> new Gathered());
-        own.receipts.put(ReceiptId.of(identity), receipt);
+        own.receipts.put(idOf(identity), receipt);
         if (identity instanceof Identity.Attempt attempt) {
             own.expires = Math.max(own.expires, attempt.expires());
         }
@@ -60,7 +77,17 @@ final class Receipts {
 
     /** Stores a bundle of idempotency keys that comes from another group. They last their whole time again. */
     void adopt(String shard, byte[] bundle) {
-        store(new Shelf(shard, true), Bundle.withTime(bundle, runningMicros));
+        inherit(shard, Bundle.withTime(bundle, runningMicros));
+    }
+
+    void inherit(String shard, byte[] bundle) {
+        store(new Shelf(shard, true), bundle);
+    }
+
+    void replace(byte[] key, byte[] bundle) {
+        disown(key);
+        state.put(key, bundle);
+        keyBytes += Bundle.heapBytes(key, bundle);
     }
 
     void disown(byte[] key) {

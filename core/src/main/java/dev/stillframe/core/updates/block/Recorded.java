@@ -139,7 +139,7 @@ public record Recorded(long height, long stamp, byte[] digest, byte[] updates, b
         }
         ReadFrame reads = line.item().inputs().reads();
         if (reads != null) {
-            reads.writeJson(out);
+            out.writeRaw(Json.text(reads::writeJson));
         }
         writeSent(line.effect().sent(), out);
         out.writeEndObject();

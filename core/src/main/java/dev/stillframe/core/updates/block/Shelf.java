@@ -2,12 +2,16 @@ package dev.stillframe.core.updates.block;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.Snapshot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 
 /**
@@ -17,6 +21,8 @@ import java.util.SequencedMap;
  * @param keyed whether they are of idempotency keys, or else of attempts
  */
 public record Shelf(String shard, boolean keyed) {
+    private static final int LEAF_ROWS = 16;
+
     static Shelf of(String shard, Identity identity) {
         return new Shelf(shard, identity instanceof Identity.Key);
     }
@@ -27,6 +33,29 @@ public record Shelf(String shard, boolean keyed) {
             StateKeys.firstNames(state, spaceOf(keyed)).forEach(shard -> shelves.add(new Shelf(shard, keyed)));
         }
         return shelves;
+    }
+
+    /** About the part of a state's bytes that each shard's idempotency keys take. */
+    public static Map<String, Long> keyBytesOf(Snapshot state) {
+        Map<String, Long> bytes = new HashMap<>();
+        for (StateKeys.Space space : List.of(StateKeys.Space.KEYED_BUNDLES, StateKeys.Space.KEYED_RECEIPTS)) {
+            for (String shard : StateKeys.firstNames(state, space)) {
+                bytes.merge(shard, bytesUnder(state, space.key().string(shard).toBytes()), Long::sum);
+            }
+        }
+        return bytes;
+    }
+
+    /** The rows at each end are counted, since an estimate would include a share of their neighbours, which may be huge. */
+    private static long bytesUnder(Snapshot state, byte[] prefix) {
+        byte[] end = StateKeys.after(prefix);
+        List<Entry> first = state.scan(prefix, end, LEAF_ROWS, Long.MAX_VALUE, false);
+        byte[] middle = Range.of(first.getLast().key()).to();
+        List<Entry> last = state.scan(middle, end, LEAF_ROWS, Long.MAX_VALUE, true);
+        long between = last.size() < LEAF_ROWS
+                ? 0
+                : state.estimateBytes(middle, last.getLast().key());
+        return Range.bytesOf(first) + between + Range.bytesOf(last);
     }
 
     /** What the keys of its rows start with. */
@@ -42,7 +71,7 @@ public record Shelf(String shard, boolean keyed) {
         }
         key.string();
         SequencedMap<ReceiptId, Receipt> one = new LinkedHashMap<>();
-        one.put(ReceiptId.of(new Identity.Key(key.string(), 0, 0)), OldReceipts.read(row.value(), group));
+        one.put(ReceiptId.of(new Identity.Key(key.string())), OldReceipts.read(row.value(), group));
         return Bundle.of(one, true, 0);
     }
 

@@ -24,18 +24,24 @@ import org.jspecify.annotations.Nullable;
  * @param outcome what a callback is told
  * @param forClient whether its result is wanted as JSON
  * @param shardKeyHash what the rows that it writes are marked with
+ * @param letter the message that it handles, if any
  */
 public record Task(
         Invocation invocation,
         Caller caller,
         @Nullable Outcome<?> outcome,
         boolean forClient,
-        OptionalLong shardKeyHash) {
+        OptionalLong shardKeyHash,
+        @Nullable Letter letter) {
     /** Makes a task from the code that a block runs. That runs the constructors of its records. */
     public interface Maker {
         Subject subject();
 
         Task make(Catalog catalog, Limits limits) throws Refusal;
+
+        default @Nullable Message message() {
+            return null;
+        }
     }
 
     private record CallMaker(Subject subject, String caller) implements Maker {
@@ -100,23 +106,19 @@ public record Task(
                 shard,
                 limits,
                 Code.SERVICE_ERROR,
-                () -> decode(
-                        shard,
-                        method,
-                        letter.argument(),
-                        new Caller.Inside(letter.sender()),
-                        outcomeOf(letter.reply(), method)));
+                () -> decode(shard, method, letter.argument(), new Caller.Inside(letter.sender()), letter));
     }
 
     private static Task decode(
-            Shard shard, ServiceMethod method, byte[] encoded, Caller caller, @Nullable Outcome<?> outcome) {
+            Shard shard, ServiceMethod method, byte[] encoded, Caller caller, @Nullable Letter letter) {
         Object argument = method.argument().fromBytes(encoded);
         return new Task(
                 new Invocation(shard, method, argument),
                 caller,
-                outcome,
+                letter == null ? null : outcomeOf(letter.reply(), method),
                 caller instanceof Caller.Outside,
-                method.shardKeyHash(argument));
+                method.shardKeyHash(argument),
+                letter);
     }
 
     @SuppressWarnings("NullAway") // A handler may return null.

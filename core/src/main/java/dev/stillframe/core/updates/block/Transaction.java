@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,12 @@ public final class Transaction implements WritableRows {
     private final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
     private final List<Range> reads = new ArrayList<>();
     private final List<Posting> postings = new ArrayList<>();
+    private final List<Posting> timed = new ArrayList<>();
     private OptionalLong shardKeyHash = OptionalLong.empty();
+    /** The last row that it read from the state, which is nearly always the next that it replaces. */
+    private byte @Nullable [] lastKey;
+
+    private byte @Nullable [] lastValue;
     private int deletes;
     private long bytes;
     private long addedBytes;
@@ -61,6 +67,29 @@ public final class Transaction implements WritableRows {
 
     public List<Posting> postings() {
         return postings;
+    }
+
+    /** Its postings, and the timers that it has set. */
+    public Stream<Posting> letters() {
+        return Stream.concat(postings.stream(), timed.stream());
+    }
+
+    /** A row as it is by now. This counts as no read, and against no limit. */
+    public byte @Nullable [] peek(byte[] key) {
+        byte[] written = writes.get(key);
+        if (written != null) {
+            return written == DELETED ? null : written;
+        }
+        return Arrays.equals(key, lastKey) ? lastValue : state.get(key);
+    }
+
+    /** The state that it began with. */
+    Rows base() {
+        return state;
+    }
+
+    void noteTimer(Posting posting) {
+        timed.add(posting);
     }
 
     /** By how many bytes the service's tables would grow. It looks up every row that was written. */
@@ -110,6 +139,8 @@ public final class Transaction implements WritableRows {
         if (value == null) {
             reads.add(Range.of(key));
             value = state.get(key);
+            lastKey = key;
+            lastValue = value;
         }
         bytes += key.length + (value == null ? 0 : value.length);
         return value == DELETED ? null : value;

@@ -11,7 +11,9 @@ import dev.stillframe.api.UpdateMethod;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Timer;
+import dev.stillframe.core.across.message.TimerSorting;
 import dev.stillframe.core.app.Allowance;
+import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limit;
@@ -19,10 +21,14 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.UnknownNameException;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.group.run.Callees;
 import dev.stillframe.core.group.run.Run;
@@ -48,25 +54,36 @@ final class UpdateRun extends Run implements Update {
 
     private final Task task;
     private final Transaction transaction;
+    private final KeptFields kept;
     private final Answers answers;
     private final long time;
     private final Topology topology;
     private final Limits limits;
+    private final Regime regime;
     private final long mostAddedBytes;
     private final long mostJsonBytes;
     private @Nullable Failure refusal;
     private boolean unanswered;
     private long asked;
 
-    UpdateRun(Task task, Transaction transaction, Answers answers, long time, Settings settings, Limits limits) {
+    UpdateRun(
+            Task task,
+            Transaction transaction,
+            Answers answers,
+            long time,
+            Settings settings,
+            Limits limits,
+            Regime regime) {
         super(task.invocation().shard(), task.invocation().method());
         this.task = task;
         this.transaction = transaction;
         transaction.keyedBy(task.shardKeyHash());
+        this.kept = new KeptFields(task, transaction.base(), regime.version() >= Version.THIRD);
         this.answers = answers;
         this.time = time;
         this.topology = settings.topology();
         this.limits = limits;
+        this.regime = regime;
         // A replay's limit on values is so high that its own heap has no say.
         this.mostAddedBytes = Math.max(
                 settings.heapShareBytes(Limit.WRITE_HEAP_PERCENT),
@@ -82,6 +99,9 @@ final class UpdateRun extends Run implements Update {
             Object value = method.run(this, task.invocation().argument(), task.outcome(), allowance);
             if (value != ServiceMethod.HALTED) {
                 result = new Result.Value(shard.program().metered(allowance, () -> encodeResult(value)));
+                if (refusal == null && kept.mayHaveMovedWithout()) {
+                    refuseLoss("deletes a row that has", "it makes a like record without them");
+                }
             }
         } catch (Throwable e) {
             result = failureOf(e);
@@ -102,29 +122,47 @@ final class UpdateRun extends Run implements Update {
         if (!isWithinLimits()) {
             return halt();
         }
-        return cast(Optional.ofNullable(value == null ? null : type.value().fromBytes(value)));
+        return cast(Optional.ofNullable(value == null ? null : kept.readRow(type, value)));
     }
 
     @Override
     protected List<? extends Row<?, ?>> scan(TableType table, Range range) {
         long maxBytes = limits.get(Limit.ALLOCATION_BYTES);
         List<Entry> rows = transaction.scan(range.affordable(maxBytes), maxBytes);
-        return isWithinLimits() ? Tables.decode(table, rows) : halt();
+        return isWithinLimits() ? kept.noteRows(table, Tables.decode(table, rows), rows) : halt();
     }
 
     @Override
     public <K, V> void put(Table<K, V> table, K key, V value) {
         TableType type = Tables.own(shard, table);
-        transaction.put(
-                Tables.keyOf(shard, type, key),
-                encode(type.value(), Objects.requireNonNull(value, "a row's value is null: use delete")));
+        byte[] row = Tables.keyOf(shard, type, key);
+        String foreign = whyNotWritten(type, key);
+        if (foreign != null) {
+            throw new IllegalArgumentException(foreign);
+        }
+        Objects.requireNonNull(value, "a row's value is null: use delete");
+        byte[] replaced = kept.appliesTo(type.value()) ? kept.replacedAt(row, transaction) : null;
+        transaction.put(row, encodeWhole(type.value(), value, replaced));
         haltIfRefused();
     }
 
     @Override
     public <K, V> void delete(Table<K, V> table, K key) {
-        transaction.delete(Tables.keyOf(shard, Tables.own(shard, table), key));
+        TableType type = Tables.own(shard, table);
+        byte[] row = Tables.keyOf(shard, type, key);
+        String foreign = whyNotWritten(type, key);
+        // A row that is here can always be deleted, which is how one in the wrong shard is cleared away.
+        if (foreign != null && transaction.get(row) == null) {
+            throw new IllegalArgumentException(foreign);
+        }
+        kept.noteDelete(type, row);
+        transaction.delete(row);
         haltIfRefused();
+    }
+
+    private @Nullable String whyNotWritten(TableType table, Object key) {
+        RowOwner owner = table.owner();
+        return owner == null ? null : owner.whyNotWritten(key, task.shardKeyHash(), shard.index(), shard.count());
     }
 
     @Override
@@ -141,7 +179,12 @@ final class UpdateRun extends Run implements Update {
             throw new IllegalArgumentException("a callback must be a method of the sender, "
                     + shard.service().name());
         }
-        post(Callees.byKey(shard, target, argument), target, argument, back.name(), encode(back.argument(), context));
+        post(
+                Callees.byKey(shard, target, argument),
+                target,
+                argument,
+                back.name(),
+                encodeWhole(back.argument(), context, null));
     }
 
     @Override
@@ -156,15 +199,23 @@ final class UpdateRun extends Run implements Update {
         Shard to = Callees.byKey(shard, target, argument);
         long id = newId();
         Letter letter = letterOf(target, argument, null, new byte[0]);
-        new Timer(new Channel(shard.name(), to.name()), id, Timer.microsOf(when), to.group(), letter)
+        new Timer(
+                        new Channel(shard.name(), to.name()),
+                        id,
+                        Timer.microsOf(when),
+                        to.group(),
+                        letter,
+                        task.shardKeyHash(),
+                        regime.version() < Version.THIRD)
                 .store(transaction);
+        transaction.noteTimer(new Transaction.Posting(new Channel(shard.name(), to.name()), to.group(), letter));
         haltIfRefused();
         return id;
     }
 
     @Override
     public boolean cancel(long timer) {
-        boolean waiting = Timer.cancel(transaction, shard.name(), timer);
+        boolean waiting = TimerSorting.cancel(transaction, shard, timer);
         haltIfRefused();
         return waiting;
     }
@@ -202,8 +253,17 @@ final class UpdateRun extends Run implements Update {
         return () -> switch (answer) {
             case null -> halt();
             case Failure failure -> throw raise(failure);
-            case Result.Value value -> cast(read.result().fromBytes(value.bytes()));
+            case Result.Value value -> cast(readAnswer(read, value.bytes()));
         };
+    }
+
+    private @Nullable Object readAnswer(ServiceMethod read, byte[] bytes) {
+        try {
+            return kept.readAnswer(read.result(), bytes);
+        } catch (UnknownNameException e) {
+            refusal = Arguments.ofAnotherRelease(e);
+            return halt();
+        }
     }
 
     @Override
@@ -230,11 +290,16 @@ final class UpdateRun extends Run implements Update {
     private Letter letterOf(
             ServiceMethod handler, @Nullable Object argument, @Nullable String callback, byte[] context) {
         return new Letter(
-                shard.service().name(), handler.name(), encode(handler.argument(), argument), callback, context, null);
+                shard.service().name(),
+                handler.name(),
+                encodeWhole(handler.argument(), argument, null),
+                callback,
+                context,
+                null);
     }
 
     private byte[] encodeResult(@Nullable Object value) {
-        byte[] bytes = encode(method.result(), value);
+        byte[] bytes = task.forClient() ? encode(method.result(), value) : encodeWhole(method.result(), value, null);
         if (!task.forClient() || refusal != null) {
             return bytes;
         }
@@ -246,10 +311,30 @@ final class UpdateRun extends Run implements Update {
         return json;
     }
 
+    /** With the fields that only other versions know. */
+    private byte[] encodeWhole(Codec codec, @Nullable Object value, byte @Nullable [] replaced) {
+        byte[] known = encode(codec, value);
+        byte[] whole = refusal != null ? known : kept.restore(codec, value, known, replaced);
+        if (whole == null) {
+            refuseLoss("rewrites a list whose items have", "it is not clear which item has become which");
+            return known;
+        }
+        return withinLimit(whole);
+    }
+
+    private void refuseLoss(String deed, String doubt) {
+        refusal = new Failure(
+                Code.SERVICE_ERROR,
+                path() + " " + deed + " fields of a version that was rolled back, and " + doubt
+                        + "; deploy that version again, or a new jar, which gives those fields up");
+    }
+
     private byte[] encode(Codec codec, @Nullable Object value) {
-        long limit = limits.get(Limit.VALUE_BYTES);
-        byte[] bytes = codec.weigh(value) == Codec.SATURATED ? null : codec.toBytes(value);
-        if (bytes == null || bytes.length > limit) {
+        return withinLimit(codec.weigh(value) == Codec.SATURATED ? null : codec.toBytes(value));
+    }
+
+    private byte[] withinLimit(byte @Nullable [] bytes) {
+        if (bytes == null || bytes.length > limits.get(Limit.VALUE_BYTES)) {
             refusal = Budget.over(Limit.VALUE_BYTES, limits, path());
             return new byte[0];
         }

@@ -1,6 +1,5 @@
 package dev.stillframe.core.updates.propose;
 
-import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
@@ -77,6 +76,18 @@ final class CallJob implements Job {
         }
     }
 
+    /** Runs it only to start its reads. Whatever is wrong with it, or unusual, is left for its attempt to find. */
+    void startReads(Cut cut) {
+        Catalog catalog = cut.run().catalog();
+        try {
+            if (parsed != null && parsed.group() == node.group() && parsed.holdsFor(catalog)) {
+                trial.startReads(cut, makerOf(parsed));
+            }
+        } catch (Refusal e) {
+            // Only an attempt may refuse, once it has looked for a receipt.
+        }
+    }
+
     private boolean advance(Cut cut) throws Refusal {
         // The receipt comes first. Until it is known to be missing, a refusal could deny what an earlier copy did.
         String key = request.idempotencyKey();
@@ -101,7 +112,7 @@ final class CallJob implements Job {
         if (ticket.deadlineAt() <= node.now()) {
             throw late();
         }
-        if (Move.isPaused(cut.run().state(), request.service())) {
+        if (cut.isPaused(request.service())) {
             return false;
         }
         Reshard reshard = cut.reshard();
@@ -109,7 +120,7 @@ final class CallJob implements Job {
             return false;
         }
         if (key != null) {
-            Room.checkKeys(node.settings(), cut);
+            cut.keyRoom().checkBeforeRun(request.service());
         }
         Parsed call = parse(cut);
         if (call == null) {
@@ -121,10 +132,19 @@ final class CallJob implements Job {
             return false;
         }
         Room.check(leading, cut, ready, Room.Sender.CLIENT);
-        Identity identity = key == null ? ticket.attempt() : new Identity.Key(key, call.typed(), call.understood());
+        if (key != null) {
+            cut.keyRoom().checkAfterRun(request.service(), ready);
+        }
+        Identity identity = key == null ? ticket.attempt() : cut.run().identityOf(key, request, call.argument());
         var item = new Item.Call(
                 request.service(), request.method(), call.argument(), request.caller(), identity, ready.inputs());
-        reply(cut, cut.run().receiptOf(item, cut.add(item, ready.execution()).result()));
+        reply(
+                cut,
+                cut.run()
+                        .receiptOf(
+                                item,
+                                ready.execution(),
+                                cut.add(item, ready.execution()).result()));
         return true;
     }
 
@@ -158,7 +178,7 @@ final class CallJob implements Job {
 
     private @Nullable Receipt findReceipt(Cut cut) {
         String key = request.idempotencyKey();
-        return cut.findReceipt(request.service(), key == null ? ticket.attempt() : new Identity.Key(key, 0, 0));
+        return cut.findReceipt(request.service(), key == null ? ticket.attempt() : new Identity.Key(key));
     }
 
     private Task.Maker makerOf(Parsed call) {
@@ -167,12 +187,12 @@ final class CallJob implements Job {
 
     private boolean replay(Cut cut, Receipt receipt) throws Refusal {
         // An upgrade may change how one text is understood, and a client may type one value in several ways.
-        if (request.idempotencyKey() != null && !receipt.wasTypedAs(Parsed.typedHash(request))) {
+        if (request.idempotencyKey() != null && !receipt.fingerprint().wasTypedAs(request)) {
             Parsed call = parse(cut);
             if (call == null) {
                 return false;
             }
-            if (!receipt.wasUnderstoodAs(call.understood())) {
+            if (!receipt.fingerprint().wasUnderstoodAs(request, call.argument())) {
                 throw new Refusal(
                         Code.BAD_REQUEST, "this idempotency key was used for another call of " + request.service());
             }

@@ -1,6 +1,7 @@
 package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.runtime.frame.Crowd;
 import dev.stillframe.core.runtime.frame.Horizon;
 import dev.stillframe.core.runtime.node.Node;
 
@@ -14,31 +15,35 @@ final class Crowding {
     private static final long LEFT_ALONE_MICROS = 15_000_000;
 
     /** A group takes the others to be as busy as itself, but no more than this many. */
-    private static final int MOST_ALIKE = 12;
-
+    private static final int MOST_ALIKE = 24;
+    /** Beyond this size, a smaller share of the updates makes a crowd dense. */
+    private static final double USUAL_GROUPS = 12;
+    /** A group's own updates make a crowd dense at this multiple of what makes one at all, and medium at half of that. */
+    private static final int DENSE_MULTIPLE = 3;
     /** A crowd asks for seals ahead, so all its updates seem to overlap other groups'. That counts for only so long. */
     private static final long HEARSAY_MICROS = 10_000_000;
 
     private static final int SLOWED_PERCENT = 60;
 
-    private enum State {
-        CALM,
-        /** It has asked for fewer blocks, and this window will show what that does to the arrivals. */
-        TRYING,
-        CROWDED
-    }
-
     private final Node node;
     private final Horizon horizon;
-    private State state = State.CALM;
+    private Crowd asked = Crowd.NONE;
+    /** It has asked for the fewest blocks, and this window will show what that does to the arrivals. */
+    private boolean trying;
+
     private long windowEndsAt;
-    private boolean beganCrowded;
+    private Crowd began = Crowd.NONE;
     private int arrivals;
     private int overlapping;
     private int overlappingHere;
     private long crowdedSince;
     private int arrivalsBefore;
     private long aloneUntil;
+    private long lastSeal;
+    /** How many more of this window's blocks were slow to be sealed than quick. */
+    private int slowSeals;
+
+    private long slowUntil;
 
     Crowding(Node node, Horizon horizon) {
         this.node = node;
@@ -48,12 +53,13 @@ final class Crowding {
     /** Hears of an update, and whether another is under way in this group, or in any. */
     void arrived(boolean overlapsHere, boolean overlapsAnywhere) {
         if (node.now() >= windowEndsAt) {
-            state = node.now() < windowEndsAt + WINDOW_MICROS ? next() : State.CALM;
-            if (state != State.CALM) {
-                horizon.crowd(WINDOW_MICROS + WINDOW_MICROS / 4);
+            decide();
+            if (asked != Crowd.NONE) {
+                horizon.announce(trying ? Crowd.DENSE : asked, WINDOW_MICROS + WINDOW_MICROS / 4);
             }
             windowEndsAt = node.now() + WINDOW_MICROS;
-            beganCrowded = horizon.isCrowded();
+            began = horizon.crowd();
+            slowSeals = 0;
             arrivalsBefore = arrivals;
             arrivals = 0;
             overlapping = 0;
@@ -64,29 +70,41 @@ final class Crowding {
         overlappingHere += overlapsHere ? 1 : 0;
     }
 
-    private State next() {
-        long alike = Math.min(MOST_ALIKE, node.topology().groupNumbers().size());
-        if (state == State.TRYING && wereSlowed()) {
-            return leaveAlone();
+    /** Hears of this group's newest certified stamp. */
+    void sealed(long stamp) {
+        if (stamp > lastSeal) {
+            lastSeal = stamp;
+            long tookMicros = node.clock().now() - stamp;
+            slowSeals += tookMicros > node.limits().micros(Limit.CROWDED_BLOCK_INTERVAL_MS) ? 1 : -1;
         }
-        crowdedSince = state == State.CROWDED ? crowdedSince : node.now();
+    }
+
+    private void decide() {
+        boolean unbroken = node.now() < windowEndsAt + WINDOW_MICROS;
+        boolean slowed = unbroken && trying && 100L * arrivals < (long) SLOWED_PERCENT * arrivalsBefore;
+        aloneUntil = slowed ? node.now() + LEFT_ALONE_MICROS : aloneUntil;
+        crowdedSince = asked != Crowd.NONE ? crowdedSince : node.now();
+        Crowd due = unbroken && node.now() >= aloneUntil ? due() : Crowd.NONE;
+        // While another group's crowd lasts, there is nothing to compare with, and no need.
+        boolean needless = !due.isDenserThan(began) || !due.isDenserThan(horizon.crowd());
+        trying = !needless && due.isDenserThan(Crowd.THIN) && !asked.isDenserThan(Crowd.THIN);
+        asked = needless && due.isDenserThan(asked) ? asked : due;
+    }
+
+    private Crowd due() {
+        long groups = node.topology().groupNumbers().size();
+        long threshold = node.limits().get(Limit.CROWDED_UPDATES);
         int counted = node.now() - crowdedSince < HEARSAY_MICROS ? overlapping : overlappingHere;
-        if (counted * alike * 1_000_000 / WINDOW_MICROS < node.limits().get(Limit.CROWDED_UPDATES)) {
-            return State.CALM;
+        long perSecond = counted * 1_000_000L / WINDOW_MICROS;
+        if (perSecond * Math.min(MOST_ALIKE, groups) < threshold) {
+            return Crowd.NONE;
         }
-        return switch (state) {
-            // While another group's crowd lasts, there is nothing to compare with, and no need.
-            case CALM -> beganCrowded || horizon.isCrowded() || node.now() < aloneUntil ? State.CALM : State.TRYING;
-            case TRYING, CROWDED -> State.CROWDED;
-        };
-    }
-
-    private boolean wereSlowed() {
-        return 100L * arrivals < (long) SLOWED_PERCENT * arrivalsBefore;
-    }
-
-    private State leaveAlone() {
-        aloneUntil = node.now() + LEFT_ALONE_MICROS;
-        return State.CALM;
+        // On starved machines or far links a short interval saves little time. The long one hides that they are
+        // starved.
+        slowUntil = slowSeals > 0 ? node.now() + LEFT_ALONE_MICROS : slowUntil;
+        // In a larger cluster each round costs more, and this group has a smaller share of the updates.
+        double size = Math.max(1, groups / USUAL_GROUPS);
+        double density = perSecond * size * size / (DENSE_MULTIPLE * threshold);
+        return density >= 1 || node.now() < slowUntil ? Crowd.DENSE : density >= 0.5 ? Crowd.MEDIUM : Crowd.THIN;
     }
 }

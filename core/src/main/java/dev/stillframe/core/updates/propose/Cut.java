@@ -1,12 +1,15 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.run.Logged;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.group.work.Guard;
@@ -30,7 +33,9 @@ import dev.stillframe.core.updates.reproduce.Proposal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +53,10 @@ final class Cut {
      * What an update that keeps losing has read. Younger updates that would change it wait.
      *
      * @param awaited the groups that its reads may be waiting for
+     * @param carried it comes from the cut before, so older updates see it too. It binds those that have begun to wait for
+     *     its frame. If they went between two tries of one frame, a hot key would get through only one try each time
      */
-    record Claim(List<Range> reads, long frame, BitSet awaited) {}
+    record Claim(List<Range> reads, long frame, BitSet awaited, boolean carried) {}
 
     /** A finished block. {@code proposal} is null if there is nothing to reproduce, or nobody to do it. */
     record Product(
@@ -61,13 +68,16 @@ final class Cut {
     private final Node node;
     private final BlockRun run;
     private final long previousStamp;
+    private final BlockTime time;
 
     private final ReceiptIndex.View receipts;
+    private final KeyRoom keyRoom;
     private final long[] seals;
     private final List<Claim> claims = new ArrayList<>();
     private final List<Runnable> afterRun = new ArrayList<>();
     private final List<Runnable> whenLogged = new ArrayList<>();
     private final List<Runnable> whenDiscarded = new ArrayList<>();
+    private final Map<String, Boolean> paused = new HashMap<>();
     private Guard guard = new Guard();
     private long fullAt;
     private long steps;
@@ -90,7 +100,7 @@ final class Cut {
                 previous.height(),
                 leading.ledger().certified().height(),
                 branch);
-        this.seals = new long[node.topology().groups()];
+        this.seals = new long[node.topology().groupBound()];
         Arrays.setAll(seals, leading.seals()::of);
         this.fullAt = node.host().monotonicMicros() + FULL_MICROS;
         // A stamp is rounded down to its tick, which each restart by the wall clock would otherwise lose.
@@ -98,6 +108,12 @@ final class Cut {
         var opening =
                 new Commands(Header.FORMAT, stamp, wallMicros, node.limits().micros(Limit.IDEMPOTENCY_MS), List.of());
         this.run = new BlockRun(node.settings(), previous, leading.term(), opening, catalog);
+        this.keyRoom = new KeyRoom(node.settings(), run, previous.state());
+        int version = node.topology().version();
+        if (version >= Version.THIRD && version > run.regime().version()) {
+            add(new Item.Enter(new Regime(version, run.regime().epoch())));
+        }
+        this.time = BlockTime.correct(run, node.time());
         if (run.hasLeapt()) {
             add(new Item.Grace(longestAttemptMicros(node.limits())));
         }
@@ -105,6 +121,10 @@ final class Cut {
 
     BlockRun run() {
         return run;
+    }
+
+    KeyRoom keyRoom() {
+        return keyRoom;
     }
 
     /** The state so far, for changing the platform's own rows. */
@@ -116,6 +136,16 @@ final class Cut {
         return run.stamp();
     }
 
+    /** What {@code cx.now()} gives at this block's stamp, or at the one before. */
+    long timeAt(long frame) {
+        return time.at(frame);
+    }
+
+    /** Timers are due up to this time. */
+    long timerMicros() {
+        return time.timerMicros();
+    }
+
     long previousStamp() {
         return previousStamp;
     }
@@ -125,10 +155,10 @@ final class Cut {
         return group < seals.length ? seals[group] : 0;
     }
 
-    /** Begins, or goes on with, the part that runs on the service worker. */
-    void runUnder(Guard given) {
+    /** Begins, or goes on with, the part that runs on the service worker. A leader that is {@code behind} needs fuller blocks. */
+    void runUnder(Guard given, boolean behind) {
         guard = given;
-        fullAt = node.host().monotonicMicros() + FULL_MICROS;
+        fullAt = node.host().monotonicMicros() + (behind ? 2 : 1) * FULL_MICROS;
     }
 
     /** Runs service code. */
@@ -173,6 +203,11 @@ final class Cut {
             reshard = Reshard.of(run.state());
         }
         return reshard;
+    }
+
+    /** Whether a shard is paused for its move. Like {@link #reshard}, it is for updates. */
+    boolean isPaused(String shard) {
+        return paused.computeIfAbsent(shard, _ -> Move.isPaused(run.state(), shard));
     }
 
     /** Whether an update must wait, since it sends to a service that is being resharded. */
@@ -264,13 +299,15 @@ final class Cut {
         claims.add(claim);
     }
 
-    /** Whether a transaction, tried at a frame, would spoil the try behind a claim that {@code binds} it. */
-    boolean isClaimed(Transaction transaction, long frame, Predicate<Claim> binds) {
-        return !claims.isEmpty()
-                && claims.stream()
-                        .anyMatch(claim -> claim.frame() != frame
-                                && claim.reads().stream().anyMatch(transaction::writesIn)
-                                && binds.test(claim));
+    /** A claim that {@code binds} a transaction, which was tried at a frame and would spoil the try behind that claim. */
+    @Nullable
+    Claim claimAgainst(Transaction transaction, long frame, Predicate<Claim> binds) {
+        for (Claim claim : claims) {
+            if (claim.frame() != frame && claim.reads().stream().anyMatch(transaction::writesIn) && binds.test(claim)) {
+                return claim;
+            }
+        }
+        return null;
     }
 
     /** Makes the block. A cut that nobody wants is left without one. */

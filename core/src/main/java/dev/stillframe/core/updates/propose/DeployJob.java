@@ -1,18 +1,23 @@
 package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Candidates;
+import dev.stillframe.core.group.catalog.Equipment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.LeftKeys;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.catalog.RolledBackFields;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.submit.Command;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +28,7 @@ final class DeployJob implements Job {
 
     private final Leading leading;
     private final Rereads rereads;
+    private final DataCheck data;
     private final Ticket ticket;
     private final Release release;
     private final boolean activating;
@@ -37,6 +43,7 @@ final class DeployJob implements Job {
         this.release = release;
         this.activating = jar == null;
         this.jar = jar;
+        this.data = new DataCheck(leading, rereads, activating);
     }
 
     @Override
@@ -49,6 +56,11 @@ final class DeployJob implements Job {
             jar = null;
             return false;
         }
+        boolean equipping = ticket.forward().command() instanceof Command.Equip;
+        if (equipping && !Equipment.lacks(cut.run().state(), release)) {
+            cut.reply(ticket, withdraw(cut, release));
+            return true;
+        }
         Placement placement = leading.catalogs().placement(release);
         long givingUpAt = ticket.deadlineAt() - (rereads.isReading(release) ? REPLY_MICROS : 0);
         if (givingUpAt <= leading.node().now() || Jars.find(cut.run().state(), release) == null) {
@@ -59,7 +71,7 @@ final class DeployJob implements Job {
                             Topology.groupName(leading.node().group())
                                     + (rereads.isReading(release)
                                             ? " is still trying the stored rows of " + release.application()
-                                                    + " with this jar; deploy it again to get the verdict"
+                                                    + Command.Install.UNFINISHED
                                             : " could not load " + release.application())));
             return true;
         }
@@ -72,6 +84,7 @@ final class DeployJob implements Job {
             return false;
         }
         if (!obstacles.isEmpty()) {
+            withdraw(cut, release);
             cut.refuse(
                     ticket,
                     new Failure(
@@ -80,28 +93,39 @@ final class DeployJob implements Job {
             return true;
         }
         if (activating) {
+            if (!equipping) {
+                Equipment.deployed(cut.writes(), release);
+            }
             activate(cut, placement);
         }
         cut.reply(ticket, new Answer(new byte[0]));
         return true;
     }
 
-    /** Null while the stored rows and messages are being read. */
+    /** Takes down the fence of a release that will not be activated. */
+    static Answer withdraw(Cut cut, Release release) {
+        Candidates.withdraw(cut.writes(), release);
+        cut.want();
+        return new Answer(new byte[0]);
+    }
+
+    /** Null while the stored rows and messages are being read. All else is judged before that, and again after it. */
     private @Nullable List<String> obstacles(Cut cut, Placement placement) {
-        if (!reviewed) {
-            List<String> obstacles = Review.obstacles(
-                    cut.run().catalog(),
-                    cut.run().state(),
-                    placement,
-                    activating,
-                    leading.node().settings());
-            if (activating || !obstacles.isEmpty()) {
-                return obstacles;
-            }
-            reviewed = true;
+        boolean waited = reviewed;
+        reviewed = true;
+        List<String> obstacles = waited ? List.of() : review(cut, placement);
+        if (obstacles.isEmpty()) {
+            obstacles = data.obstacles(cut, placement);
         }
-        return rereads.obstacles(
-                leading.ledger().tip().state(), cut.run().catalog().placementOf(release.application()), placement);
+        return waited && obstacles != null && obstacles.isEmpty() ? review(cut, placement) : obstacles;
+    }
+
+    private List<String> review(Cut cut, Placement placement) {
+        List<String> lost = Rescue.obstacles(cut.run().state(), cut.run().catalog(), leading.catalogs(), placement);
+        return lost.isEmpty()
+                ? Review.obstacles(
+                        cut.run(), placement, activating, leading.node().settings())
+                : lost;
     }
 
     /** A shard whose turn falls on a removed group is new, or that could not have retired. It goes to the lowest that is left. */
@@ -133,6 +157,10 @@ final class DeployJob implements Job {
         }
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));
+        }
+        Candidates.activated(cut.writes(), release, cut.stamp());
+        if (deployed != null && cut.run().regime().version() >= Version.THIRD) {
+            RolledBackFields.note(cut.writes(), deployed, placement);
         }
         rehome(cut, placement);
         cut.add(new Item.Retire(release));

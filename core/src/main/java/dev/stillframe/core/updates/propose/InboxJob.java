@@ -4,19 +4,20 @@ import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Deliver;
 import dev.stillframe.core.across.message.FailedMessage;
 import dev.stillframe.core.across.message.FailedMessages;
+import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.across.message.Stalled;
 import dev.stillframe.core.across.message.WaitingQueue;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
-import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.run.Arguments;
-import dev.stillframe.core.group.work.Subject;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
@@ -27,7 +28,6 @@ import dev.stillframe.core.updates.block.Inputs;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.Task;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,8 @@ final class InboxJob implements Job {
 
     static Trial trialOf(Leading leading, Message message) {
         Node node = leading.node();
-        return new Trial(leading, message.stamp(), node.now() + node.limits().micros(Limit.MAX_DEADLINE_MS));
+        return new Trial(leading, message.stamp(), node.now() + node.limits().micros(Limit.MAX_DEADLINE_MS))
+                .noEarlierThan(message.letter().dueMicros());
     }
 
     static Task.Maker taskOf(Leading leading, Message message) {
@@ -131,7 +132,10 @@ final class InboxJob implements Job {
     /** It is over when the next message has not arrived. The sender repeats whatever came after a gap. */
     @Override
     public boolean attempt(Cut cut) {
-        boolean elsewhere = cut.run().catalog().groupOf(channel.to(), node.group()) != node.group();
+        Catalog catalog = cut.run().catalog();
+        // What comes for a shard that has been merged away is a late copy, or its sender will take it back.
+        boolean elsewhere = catalog.groupOf(channel.to(), node.group()) != node.group()
+                || MergedQueues.isMergedAway(catalog, channel.to());
         Reshard reshard = cut.reshard();
         if (elsewhere
                 || Move.isPaused(cut.run().state(), channel.to())
@@ -178,9 +182,9 @@ final class InboxJob implements Job {
             triedSequence = message.sequence();
         }
         try {
-            Shard heir = heirOf(cut, message);
-            if (heir != null) {
-                return passOn(cut, message, heir);
+            Addressee heir = Addressee.of(cut, node.limits(), channel.to(), node.group(), message.letter());
+            if (heir == null || !heir.shard().equals(channel.to())) {
+                return heir != null && passOn(cut, message, heir);
             }
             Trial.Ready ready = trial.attempt(cut, taskOf(leading, message));
             Reshard reshard = cut.reshard();
@@ -191,34 +195,10 @@ final class InboxJob implements Job {
         }
     }
 
-    /** The shard that now has a message's key, if that is another. Only a timer outlives a resharding, and has no callback. */
-    private @Nullable Shard heirOf(Cut cut, Message message) throws Refusal {
-        Catalog catalog = cut.run().catalog();
-        Subject subject = Task.subjectOf(message);
-        if (catalog.reshardedAs(channel.to()) == null
-                || message.letter().callback() != null
-                || message.letter().reply() != null
-                || !cut.admits(subject)) {
-            return null;
-        }
-        Shard addressed = catalog.shard(channel.to());
-        ServiceMethod handler =
-                addressed.method(message.letter().method(), message.letter().kind());
-        Shard owner = cut.guarded(
-                subject,
-                () -> Arguments.convert(
-                        addressed,
-                        node.limits(),
-                        Code.SERVICE_ERROR,
-                        () -> Objects.requireNonNullElse(
-                                addressed.siblingFor(handler, handler.argument().fromBytes(subject.argument())),
-                                addressed)));
-        return owner == addressed ? null : owner;
-    }
-
-    private boolean passOn(Cut cut, Message message, Shard heir) {
-        cut.add(failed(cut, message, new Failure(Code.UNAVAILABLE, "passed on to " + heir.name())), null);
-        Mail.post(leading, cut, new Channel(channel.to(), heir.name()), heir.group(), message.letter());
+    /** A leader of 0.2.0 sends a timer to the shard that had its key when it was set. */
+    private boolean passOn(Cut cut, Message message, Addressee heir) {
+        cut.add(failed(cut, message, new Failure(Code.UNAVAILABLE, "passed on to " + heir.shard())), null);
+        Mail.post(leading, cut, new Channel(channel.to(), heir.shard()), heir.group(), message.letter());
         return true;
     }
 
@@ -249,10 +229,32 @@ final class InboxJob implements Job {
             cut.add(failed(cut, message, failure), null);
             return true;
         }
-        if ((failure.code().isPassing() || undeployed) && message.sequence() > skippedUpTo) {
-            return waitBecause(failure.message() + (undeployed ? ": deploy again" : ""));
+        boolean foreign = undeployed || (Arguments.isOfAnotherRelease(failure) && !canRead(cut, message));
+        if ((foreign ? mayBeDeployedSoon(cut) : failure.code().isPassing()) && message.sequence() > skippedUpTo) {
+            return waitBecause(failure.message() + (foreign ? ": deploy again" : ""));
         }
         return fail(cut, message, failure);
+    }
+
+    /** If so, the value from another release was in one of its handler's calls. */
+    private boolean canRead(Cut cut, Message message) {
+        Task.Maker maker = taskOf(leading, message);
+        try {
+            var _ = cut.guarded(maker.subject(), () -> maker.make(cut.run().catalog(), node.limits()));
+            return true;
+        } catch (Refusal e) {
+            return false;
+        }
+    }
+
+    /** With no deployment under way, a rollback has left the message behind, and it must not hold up its queue. */
+    private boolean mayBeDeployedSoon(Cut cut) {
+        List<Shard> service = cut.run().catalog().service(cut.run().catalog().serviceNameOf(channel.to()));
+        return service == null
+                || cut.run().regime().version() < Version.THIRD
+                || Candidates.hasOneFor(
+                        cut.run().state(),
+                        service.getFirst().placement().release().application());
     }
 
     /**

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A leader's jobs of one kind, oldest first. It belongs to whoever the {@link Turnstile} says. */
 final class JobQueue {
@@ -34,8 +35,14 @@ final class JobQueue {
 
     /** Offers a cut to the jobs until it is full. After a stall, this goes on with the job that stalled. */
     void attempt(Cut cut) {
+        attempt(cut, _ -> true);
+    }
+
+    /** The other jobs wait. */
+    void attempt(Cut cut, Predicate<Job> which) {
         while (!unattempted.isEmpty() && !cut.isFull()) {
-            boolean done = unattempted.element().attempt(cut);
+            boolean done =
+                    which.test(unattempted.element()) && unattempted.element().attempt(cut);
             (done ? over : waiting).add(unattempted.remove());
         }
     }

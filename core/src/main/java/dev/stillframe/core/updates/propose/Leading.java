@@ -33,4 +33,5 @@ record Leading(
         RecentWrites recentWrites,
 
         Backlog backlog,
+        Fences fences,
         Replies replies) {}

@@ -12,6 +12,7 @@ import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.message.WaitingQueue;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Snapshot;
@@ -39,7 +40,12 @@ public final class Mail {
     private final Map<Channel, InboxJob> inboxes = new HashMap<>();
     private long timersCheckedHeight = -1;
     private long timerDueMicros;
+    private final TimerJob timerJob;
     private boolean firing;
+    private boolean timersAreDue;
+    private boolean pruning;
+    private long firedTick;
+    private boolean soughtStranded;
 
     Mail(Leading leading, Leaders leaders, Consumer<Job> starter) {
         this.leading = leading;
@@ -47,6 +53,7 @@ public final class Mail {
         this.ledger = leading.ledger();
         this.leaders = leaders;
         this.starter = starter;
+        this.timerJob = new TimerJob(leading);
     }
 
     /** Sends a letter on the platform's own behalf. */
@@ -65,7 +72,7 @@ public final class Mail {
         for (byte[] encoded : deliver.messages()) {
             Message message = Message.read(new Decoder(encoded)).nowIn(fromGroup);
             if (message.sequence() <= message.channel().received(ledger.tip().state())) {
-                leading.acknowledgements().handled(message, ledger.tip().stamp());
+                leading.acknowledgements().repeated(message, ledger.tip().stamp());
                 continue;
             }
             InboxJob inbox = inboxes.computeIfAbsent(message.channel(), this::open);
@@ -79,6 +86,11 @@ public final class Mail {
 
     public void receive(Delivered delivered) {
         leading.courier().receive(delivered);
+        if (timersAreDue && !pruning) {
+            // They may wait for room in that queue, which only a block can make.
+            pruning = true;
+            starter.accept(new StepJob(delivered.stamp() - 1, _ -> {}, () -> pruning = false));
+        }
     }
 
     public void receive(Stalled stalled) {
@@ -88,6 +100,7 @@ public final class Mail {
     Job jobFor(Ticket ticket, Triage triage) {
         return switch (triage.verb()) {
             case RETRY, DROP -> new TriageJob(leading, ticket, triage);
+            case LIST_TIMERS, CANCEL_TIMERS -> new TimerPageJob(ticket, triage);
             case LIST ->
                 new RequestJob(
                         ticket,
@@ -114,16 +127,32 @@ public final class Mail {
 
     /** Starts to fire timers if one is due, and otherwise asks for a turn when one will be. */
     void turn() {
+        if (!soughtStranded) {
+            soughtStranded = true;
+            if (!Homes.of(ledger.tip().state()).resharded().isEmpty()) {
+                starter.accept(new StrandedJob(leading));
+            }
+        }
         if (timersCheckedHeight != ledger.tip().height()) {
             timersCheckedHeight = ledger.tip().height();
             timerDueMicros = TimerJob.firstDueMicros(ledger.tip().state());
         }
-        long leftMicros = timerDueMicros - node.clock().now();
-        if (leftMicros > 0) {
-            node.timers().wakeIn(leftMicros);
-        } else if (!firing) {
+        timersAreDue = node.time().hasCome(timerDueMicros);
+        if (timersAreDue && !firing) {
+            fire();
+        }
+    }
+
+    /** Once for each block at most, since a timer may stay due for as long as its queue is full. */
+    private void fire() {
+        long intervalMicros = node.settings().blockIntervalMicros();
+        long now = node.clock().now();
+        if (now / intervalMicros == firedTick) {
+            node.timers().wakeIn(intervalMicros - now % intervalMicros);
+        } else {
+            firedTick = now / intervalMicros;
             firing = true;
-            starter.accept(new TimerJob(leading));
+            starter.accept(timerJob);
         }
     }
 

@@ -1,30 +1,29 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.across.message.Acknowledgements;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Courier;
 import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.move.Steps;
-import dev.stillframe.core.across.reshard.KeySurvey;
 import dev.stillframe.core.across.reshard.Resharder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.EpochRegister;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.work.Guard;
 import dev.stillframe.core.group.work.ServiceJobs;
-import dev.stillframe.core.group.work.Subject;
 import dev.stillframe.core.reads.read.Inquiries;
-import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
-import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.frame.Ask;
 import dev.stillframe.core.runtime.frame.Frames;
 import dev.stillframe.core.runtime.frame.Hold;
 import dev.stillframe.core.runtime.frame.Horizon;
 import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.frame.Rides;
 import dev.stillframe.core.runtime.frame.Seals;
 import dev.stillframe.core.runtime.link.Route;
 import dev.stillframe.core.runtime.metrics.Counter;
@@ -35,6 +34,7 @@ import dev.stillframe.core.updates.block.ReceiptIndex;
 import dev.stillframe.core.updates.reproduce.Finding;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Forward;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -58,6 +58,12 @@ public final class Proposer {
     /** Blocks that may await their certificates. Beyond that, updates gather into a larger one. */
     private static final int MOST_UNCERTIFIED = 24;
 
+    /**
+     * A crowd's blocks that may await their reproduction. A follower runs them one by one, so if it needs over a tick for
+     * each, more would only queue, and every group's replies with them.
+     */
+    private static final int MOST_UNLOGGED_IN_A_CROWD = 3;
+
     private final Node node;
     private final Ledger ledger;
     private final Raft raft;
@@ -74,6 +80,9 @@ public final class Proposer {
     private final Resharder resharder;
     private final JobQueue chores = new JobQueue(this::ended);
     private final JobQueue updates = new JobQueue(this::ended);
+
+    /** Updates that are likely to call reads, and came after the last cut but before its seal. */
+    private final ArrayDeque<CallJob> early = new ArrayDeque<>();
 
     /** What the next block may forget of each channel. */
     private Map<Channel, Long> prunes = new LinkedHashMap<>();
@@ -116,6 +125,7 @@ public final class Proposer {
         this.worker = parts.worker();
         Seals seals = new Seals(node, horizon, ledger.certified().stamp());
         this.hold = seals.hold();
+        Rides rides = new Rides(node, horizon);
         this.rereads = new Rereads(node);
         this.leading = new Leading(
                 node,
@@ -130,10 +140,11 @@ public final class Proposer {
                 seals,
                 hold,
                 frames,
-                new Courier(node, ledger, parts.leaders()),
-                new Acknowledgements(node, parts.leaders()),
+                new Courier(node, ledger, parts.leaders(), rides),
+                new Acknowledgements(rides),
                 new RecentWrites(),
                 new Backlog(node.settings(), node.memory()),
+                new Fences(parts.catalogs(), node.limits()),
                 new Replies(node, parts.leaders(), raft.term()));
         this.pipeline = new Pipeline(leading, raft, events);
         this.mail = new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(job)));
@@ -180,9 +191,19 @@ public final class Proposer {
 
     private Job jobFor(Ticket ticket) {
         return switch (ticket.forward().command()) {
-            case Command.Call call -> new CallJob(leading, ticket, call);
+            case Command.Call call -> {
+                var job = new CallJob(leading, ticket, call);
+                if (pipeline.tip().stamp() > ledger.certified().stamp()
+                        && replies().expectsReads(ticket)) {
+                    early.add(job);
+                }
+                yield job;
+            }
             case Command.Install install -> new DeployJob(leading, rereads, ticket, install.release(), install.jar());
             case Command.Activate activate -> new DeployJob(leading, rereads, ticket, activate.release(), null);
+            case Command.Equip equip -> new DeployJob(leading, rereads, ticket, equip.release(), null);
+            case Command.Withdraw withdraw ->
+                new RequestJob(ticket, cut -> DeployJob.withdraw(cut, withdraw.release()));
             case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
             case Command.Messages messages -> mail.jobFor(ticket, messages.triage());
             case Command.MoveShard move ->
@@ -190,20 +211,24 @@ public final class Proposer {
                         ticket,
                         cut -> mover.request(cut.writes(), cut.run().catalog(), cut.stamp(), move.shard(), move.group())
                                 .toAnswer());
-            case Command.RetireGroup _ ->
+            case Command.ProposeEpoch next ->
                 new RequestJob(
-                        ticket, cut -> mover.retire(cut.writes(), cut.run().catalog(), cut.stamp()));
-            case Command.SurveyKeys survey -> new RequestJob(ticket, true, cut -> surveyKeys(cut, survey.service()));
+                        ticket,
+                        cut -> EpochRegister.propose(cut.writes(), node.settings(), next.epoch(), next.change()));
+            case Command.ConfirmReleases confirm ->
+                new RequestJob(ticket, cut -> Founding.confirm(cut.writes(), confirm.releases()));
+            case Command.RetireGroup retire ->
+                new RequestJob(
+                        ticket, cut -> mover.retire(cut.writes(), cut.run().catalog(), cut.stamp(), retire.epoch()));
+            case Command.DescribeShards survey ->
+                new RequestJob(
+                        ticket,
+                        cut -> Resharder.describe(cut.run().state(), cut.run().catalog(), survey.service()));
             case Command.ReshardService reshard ->
                 new RequestJob(
                         ticket,
                         cut -> resharder.request(
-                                cut.writes(),
-                                cut.run().catalog(),
-                                cut.stamp(),
-                                reshard.service(),
-                                reshard.shards(),
-                                reshard.keys()));
+                                cut.writes(), cut.run().catalog(), cut.stamp(), reshard.service(), reshard.shards()));
             case Command.Barrier _ ->
                 cut -> {
                     cut.want();
@@ -211,16 +236,6 @@ public final class Proposer {
                     return true;
                 };
         };
-    }
-
-    private Answer surveyKeys(Cut cut, String service) throws Refusal {
-        var subject = new Subject(service, "(its records)", new byte[0]);
-        if (!cut.admits(subject)) {
-            throw new Refusal(Code.UNAVAILABLE, "the rows of " + service + " are being read on another node");
-        }
-        return cut.guarded(
-                subject,
-                () -> KeySurvey.of(cut.run().state(), cut.run().catalog(), service, node.group(), node.limits()));
     }
 
     public Resharder resharder() {
@@ -261,13 +276,34 @@ public final class Proposer {
         if (tick > Math.max(tip.stamp(), lastStamp)
                 && (sealDue || news || (jobCount() > 0 && tick > offeredTick))
                 && canPropose()) {
+            early.clear();
             offer(tip, tick, sealDue);
+        } else if (!early.isEmpty() && tip.height() == ledger.certified().height()) {
+            startReads(tip);
         }
+    }
+
+    /** The last block is now a frame that the early updates may read at, so the next can hold them already. */
+    private void startReads(AppliedBlock tip) {
+        Catalog catalog = leading.catalogs().of(tip.state());
+        if (catalog == null) {
+            early.clear();
+            return;
+        }
+        Cut cut = new Cut(leading, tip, pipeline.branch(), tip.stamp() + 1, catalog);
+        Runnable work = () -> {
+            while (!early.isEmpty() && !cut.isFull()) {
+                early.remove().startReads(cut);
+            }
+            early.clear();
+        };
+        runOnWorker(cut, work, cut::ran);
     }
 
     /** Acts on what has been certified and sealed, and says when the next block may be due. */
     public void settle() {
         long ownSeal = ledger.certified().stamp();
+        crowding.sealed(ownSeal);
         hold.turn(ownSeal);
         leading.replies().turn(hold, ownSeal);
         leading.seals().turn();
@@ -320,6 +356,7 @@ public final class Proposer {
     private boolean canPropose() {
         return raft.acceptsProposals()
                 && pipeline.hasRoom()
+                && (pipeline.size() < MOST_UNLOGGED_IN_A_CROWD || !horizon.isCrowded())
                 && ledger.tip().height() == raft.lastIndex()
                 && pipeline.tip().height() - ledger.certified().height() < MOST_UNCERTIFIED;
     }
@@ -339,12 +376,15 @@ public final class Proposer {
 
     private void offer(AppliedBlock tip, long tick, boolean sealDue) {
         Catalog catalog = leading.catalogs().of(tip.state());
-        Cut cut = new Cut(leading, tip, pipeline.branch(), tick, Objects.requireNonNullElse(catalog, Catalog.EMPTY));
+        Catalog loadable = catalog != null ? catalog : leading.catalogs().withoutUnloadable(tip.state());
+        Cut cut = new Cut(leading, tip, pipeline.branch(), tick, Objects.requireNonNullElse(loadable, Catalog.EMPTY));
         offeredTick = tick;
         news = false;
 
         if (catalog != null) {
             chores.attempt(cut);
+        } else if (loadable != null) {
+            chores.attempt(cut, DeployJob.class::isInstance);
         }
         leading.courier().drainPrunable(cut.stamp(), prunes::put);
         Map<Channel, Long> due = prunes;
@@ -360,7 +400,8 @@ public final class Proposer {
             pipeline.advance();
             return;
         }
-        leading.claimants().forEach(Trial::noteAwaited);
+        leading.fences().renew(tip.state(), cut.stamp());
+        leading.claimants().forEach(trial -> trial.carryClaim(cut));
         leading.claimants().clear();
         runOnWorker(
                 cut,
@@ -374,10 +415,11 @@ public final class Proposer {
     /** {@code work} must be able to go on from wherever it stalls. The call to blame is then refused. */
     private void runOnWorker(Cut cut, Runnable work, Runnable then) {
         turnstile.lend();
+        boolean behind = leftOver;
         worker.submit(new ServiceJobs.Job<Cut>() {
             @Override
             public Cut run(Guard guard) {
-                cut.runUnder(guard);
+                cut.runUnder(guard, behind);
                 work.run();
                 return cut;
             }

@@ -12,6 +12,7 @@ import dev.stillframe.core.runtime.link.Route;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.submit.Forward;
+import dev.stillframe.core.updates.submit.ReadingMethods;
 import dev.stillframe.core.updates.submit.Redirect;
 import dev.stillframe.core.updates.submit.Settled;
 import java.util.Comparator;
@@ -59,6 +60,7 @@ public final class Replies {
     private final SequencedMap<Identity.Attempt, Taken> taken = new LinkedHashMap<>();
 
     private final Answered answered = new Answered();
+    private final ReadingMethods reading = new ReadingMethods();
     private final PriorityQueue<Held> held = new PriorityQueue<>(BY_STAMP);
     private final PriorityQueue<Held> barriers = new PriorityQueue<>(BY_STAMP);
     private long forgottenUpTo;
@@ -132,6 +134,13 @@ public final class Replies {
         Taken command = takenFor(ticket);
         command.proposed = true;
         held.add(new Held(stamp, command, response, place));
+        if (place != null) {
+            reading.note(ticket.forward().command(), place);
+        }
+    }
+
+    boolean expectsReads(Ticket ticket) {
+        return reading.includes(ticket.forward().command());
     }
 
     /** Replies once this group has sealed the stamp. */

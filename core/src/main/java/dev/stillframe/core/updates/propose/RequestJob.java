@@ -4,15 +4,11 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Refusal;
 
 /** An operator's command that one block can answer. */
-record RequestJob(Ticket ticket, boolean runsServiceCode, Work work) implements Job {
+record RequestJob(Ticket ticket, Work work) implements Job {
     /** Changes nothing if it refuses. */
     @FunctionalInterface
     interface Work {
         Answer in(Cut cut) throws Refusal;
-    }
-
-    RequestJob(Ticket ticket, Work work) {
-        this(ticket, false, work);
     }
 
     @Override

@@ -5,7 +5,6 @@ import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +21,14 @@ final class Rereads {
         final Release next;
         final @Nullable Release deployed;
 
-        @Nullable
-        List<String> obstacles;
+        final long fencedAt;
+
+        Reread.@Nullable Verdict verdict;
 
         long endedAt;
 
-        Progress(Release next, @Nullable Release deployed) {
+        Progress(Release next, @Nullable Release deployed, long fencedAt) {
+            this.fencedAt = fencedAt;
             this.next = next;
             this.deployed = deployed;
         }
@@ -44,40 +45,44 @@ final class Rereads {
      * Why a release cannot read what is stored, or null until that is known.
      *
      * @param snapshot rows that never change, for another thread to read
+     * @param fencedAt since when nothing unreadable has been added to them. A verdict from behind another fence is void
      */
-    @Nullable
-    List<String> obstacles(Rows snapshot, @Nullable Placement deployed, Placement next) {
+    Reread.@Nullable Verdict verdict(
+            Rows snapshot, @Nullable Placement deployed, Placement next, long fencedAt, boolean rollback) {
         String application = next.release().application();
         Release running = deployed == null ? null : deployed.release();
         Progress progress = byApplication.get(application);
-        if (progress != null && progress.obstacles == null) {
+        if (progress != null && progress.verdict == null) {
             // Another jar's turn comes afterwards, so that two deployments cannot keep displacing each other.
             return null;
         }
         if (progress != null
                 && progress.next.equals(next.release())
                 && Objects.equals(progress.deployed, running)
+                && progress.fencedAt == fencedAt
                 && node.now() - progress.endedAt < KEPT_MICROS) {
             byApplication.remove(application);
-            return progress.obstacles;
+            return progress.verdict;
         }
-        var started = new Progress(next.release(), running);
+        var started = new Progress(next.release(), running, fencedAt);
         byApplication.put(application, started);
         node.host()
                 .bulkWorker()
-                .submit(() -> new Reread(snapshot, deployed, next, node.limits()), reread -> advance(reread, started));
+                .submit(
+                        () -> new Reread(snapshot, deployed, next, node.limits(), rollback),
+                        reread -> advance(reread, started));
         return null;
     }
 
     boolean isReading(Release release) {
         Progress progress = byApplication.get(release.application());
-        return progress != null && progress.obstacles == null;
+        return progress != null && progress.verdict == null;
     }
 
     private void advance(Reread reread, Progress progress) {
         node.host().bulkWorker().submit(reread::advance, ended -> {
             if (ended) {
-                progress.obstacles = reread.obstacles();
+                progress.verdict = reread.verdict();
                 progress.endedAt = node.now();
             } else {
                 advance(reread, progress);

@@ -1,28 +1,23 @@
 package dev.stillframe.core.updates.propose;
 
-import dev.stillframe.core.across.message.Channel;
-import dev.stillframe.core.across.message.FailedMessage;
-import dev.stillframe.core.across.message.FailedMessages;
-import dev.stillframe.core.across.message.Letter;
-import dev.stillframe.core.across.message.Timer;
+import dev.stillframe.core.across.message.TimerSorting;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.across.reshard.Reshard;
-import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.LeftKeys;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.Placement;
-import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.updates.block.BlockRun;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,26 +38,25 @@ final class Review {
     }
 
     /**
-     * Rows and messages are judged only before activation. The old code may have made more since, but by then other
-     * groups have gone ahead.
+     * Memory and removed tables are judged only before activation. The old code may have made more rows since, but by then
+     * other groups have gone ahead, and the rows are kept.
      */
-    static List<String> obstacles(Catalog catalog, Rows state, Placement next, boolean activating, Settings settings) {
-        var review = new Review(catalog, state, next);
-        review.checkCode();
+    static List<String> obstacles(BlockRun run, Placement next, boolean activating, Settings settings) {
+        var review = new Review(run.catalog(), run.state(), next);
+        review.checkCode(run.regime().version() >= Version.THIRD);
         review.checkLeftovers();
         review.checkMoves(settings.group());
         if (review.obstacles.isEmpty() && !activating) {
             review.checkMemory(settings.heapBytes() / 3);
             review.checkRows();
-            review.checkMessages();
         }
         return List.copyOf(review.obstacles);
     }
 
-    private void checkCode() {
+    private void checkCode(boolean fenced) {
         if (deployed != null) {
-            obstacles.addAll(
-                    next.program().incompatibilities(deployed.program(), PastReleases.includes(state, next.release())));
+            obstacles.addAll(next.program()
+                    .incompatibilities(deployed.program(), PastReleases.includes(state, next.release()), fenced));
         }
         for (Placement other : catalog.placements()) {
             if (other != deployed) {
@@ -94,7 +88,7 @@ final class Review {
     /** A move copies the tables that its shard had when it began, to a group that runs the same code. */
     private void checkMoves(int group) {
         Reshard reshard = Reshard.of(state);
-        if (reshard != null && !reshard.isDecided()) {
+        if (reshard != null && (!reshard.isDecided() || TimerSorting.of(state) != null)) {
             obstacles.add(reshard.describe() + "; deploy when that is done");
         }
         if (Retirement.hasBegun(state) && next.shards().anyMatch(shard -> shard.group() == group)) {
@@ -143,58 +137,6 @@ final class Review {
         }
         for (Leftovers.Table table : Leftovers.tablesLeft(deployed, next, state)) {
             obstacles.add(table + ": was removed, but has rows; delete them first, or keep the table's field");
-        }
-    }
-
-    /** A message outlives the version that sent it. */
-    private void checkMessages() {
-        Map<String, ServiceType> services = next.shards().collect(Collectors.toMap(Shard::name, Shard::service));
-        for (Channel channel : Channel.all(state)) {
-            ServiceType sender = services.get(channel.from());
-            ServiceType receiver = services.get(channel.to());
-            if (sender != null || receiver != null) {
-                for (Letter letter : channel.waiting(state)) {
-                    require(receiver, letter.method(), letter.kind());
-                    require(sender, letter.callback(), ServiceMethod.Kind.CALLBACK);
-                }
-            }
-        }
-        if (removesAHandler()) {
-            for (String shard : Timer.shards(state)) {
-                Timer.all(state, shard)
-                        .forEach(timer -> require(
-                                services.get(timer.channel().to()),
-                                timer.letter().method(),
-                                timer.letter().kind()));
-            }
-            FailedMessages.all(state)
-                    .map(FailedMessage::message)
-                    .forEach(message -> require(
-                            services.get(message.channel().to()),
-                            message.letter().method(),
-                            message.letter().kind()));
-        }
-    }
-
-    /** There may be a million timers, so they are read only if the answer could matter. */
-    private boolean removesAHandler() {
-        return deployed != null
-                && next.program().services().stream()
-                        .anyMatch(service -> deployed.program().services().stream()
-                                .filter(old -> old.name().equals(service.name()))
-                                .flatMap(old -> old.methods().stream())
-                                .anyMatch(old -> old.kind() != ServiceMethod.Kind.READ
-                                        && !has(service, old.name(), old.kind())));
-    }
-
-    private static boolean has(ServiceType service, String method, ServiceMethod.Kind kind) {
-        ServiceMethod found = service.method(method);
-        return found != null && found.kind() == kind;
-    }
-
-    private void require(@Nullable ServiceType service, @Nullable String method, ServiceMethod.Kind kind) {
-        if (service != null && method != null && !has(service, method, kind)) {
-            obstacles.add(service + "." + method + ": was removed, but messages that need it are still waiting");
         }
     }
 }

@@ -62,15 +62,6 @@ final class Room {
         }
     }
 
-    static void checkKeys(Settings settings, Cut cut) throws Refusal {
-        if (cut.run().keyBytes() > settings.heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT)) {
-            throw new Refusal(
-                    Code.OVERLOADED,
-                    Topology.groupName(settings.group()) + " holds too many idempotency keys ("
-                            + settings.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT) + ")");
-        }
-    }
-
     /** A reply counts, because the state keeps it for a retry or for a callback. */
     static void checkMemory(Leading leading, Cut cut, Trial.Ready ready, boolean withReserve) throws Refusal {
         Settings settings = leading.node().settings();
@@ -78,7 +69,7 @@ final class Room {
         long reserve = withReserve ? limit / 100 * RESERVE_PERCENT : 0;
         long free = Math.max(0, limit + reserve - cut.run().stateBytes());
         int replyBytes = Objects.requireNonNull(ready.execution().result()).size();
-        long growth = replyBytes > SMALL_REPLY_BYTES ? replyBytes : 0;
+        long growth = replyBytes > SMALL_REPLY_BYTES ? cut.run().growthByReply(replyBytes) : 0;
         Transaction transaction = ready.execution().transaction();
         if (ready.inputs().failure() == null && growth + transaction.addedBytes() > free) {
             growth += transaction.growth();

@@ -5,8 +5,12 @@ import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.KeyInheritance;
 import dev.stillframe.core.updates.block.Shelf;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 
 /** One step of a move, in the first block that is stamped after what it follows from. */
 record StepJob(long after, Consumer<Steps.Edit> step, Runnable logged) implements Job {
@@ -40,6 +44,16 @@ record StepJob(long after, Consumer<Steps.Edit> step, Runnable logged) implement
         @Override
         public void adoptReceipts(String shard, Entry row, int group) {
             cut.add(new Item.Adopt(shard, Shelf.bundleOf(row, group)));
+        }
+
+        @Override
+        public void bequeathReceipts(Entry row, int group, List<String> heirs, LongFunction<String> ownerOf) {
+            KeyInheritance.bequeath(row, group, heirs, ownerOf).forEach(cut::add);
+        }
+
+        @Override
+        public void thinReceipts(Entry row, LongPredicate owned) {
+            KeyInheritance.thin(row, owned).ifPresent(cut::add);
         }
 
         @Override

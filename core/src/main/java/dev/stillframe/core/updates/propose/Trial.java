@@ -41,12 +41,6 @@ import org.jspecify.annotations.Nullable;
  * their answers come. It succeeds if what the update read in its own service is unchanged since that frame.
  */
 final class Trial implements Answers {
-    /** After this many conflicts, an update claims what it read, so that a hot key cannot starve it. */
-    private static final int CONFLICTS_BEFORE_CLAIM = 2;
-
-    /** It claims sooner if fewer than this many tries, as long as the one that it lost, would fit its deadline. */
-    private static final int SPARE_TRIES = 4;
-
     /** The recorded answers of one update, as a multiple of the limit on one value. */
     private static final int ANSWER_VALUES = 4;
 
@@ -58,6 +52,7 @@ final class Trial implements Answers {
     /** The reads at one frame. An abandoned try's answers still arrive here, and nobody looks. */
     private static final class Try {
         final long frame;
+        final long timeMicros;
         final Budget budget;
         final Map<Question, Conclusion> answers = new HashMap<>();
         final Set<Question> outstanding = new HashSet<>();
@@ -73,7 +68,8 @@ final class Trial implements Answers {
         @Nullable
         Failure refusal;
 
-        Try(long frame, Budget budget) {
+        Try(long frame, long timeMicros, Budget budget) {
+            this.timeMicros = timeMicros;
             this.frame = frame;
             this.budget = budget;
         }
@@ -98,9 +94,13 @@ final class Trial implements Answers {
     /** What its furthest lost try read. A new try may come to those rows only after its calls. */
     private List<Range> lostReads = List.of();
 
-    private int conflicts;
-    private long triedAt;
+    private long earliestMicros;
+    /** Once it has lost a try, it claims what it read, so that a hot key cannot starve it. */
     private boolean claiming;
+    /** Whether its last attempt left it waiting. */
+    private boolean waiting;
+    /** The frame of the last claim that it waited for. */
+    private long yieldedFrame = RecentWrites.NO_FRAME;
 
     /** {@code after} is the stamp that the update depends on. */
     Trial(Leading leading, long after, long deadlineAt) {
@@ -120,7 +120,7 @@ final class Trial implements Answers {
     }
 
     boolean hasConflicted() {
-        return conflicts > 0;
+        return claiming;
     }
 
     long heldBytes() {
@@ -150,26 +150,47 @@ final class Trial implements Answers {
             throw new Refusal(current.refusal);
         }
         Ready ready = current != null && !current.outstanding.isEmpty() ? null : run(cut, maker);
+        waiting = ready == null;
         // One that is ready claims for the rest of this block, so that the others of its frame get in behind it.
         if (claiming && current != null) {
             leading.claimants().add(this);
-            if (!current.awaitsSilentGroup) {
-                cut.claim(new Cut.Claim(reads, current.frame, current.awaited));
-                cut.claim(new Cut.Claim(lostReads, current.frame, current.awaited));
-            }
+            claim(cut, current, false);
         }
         return ready;
     }
 
+    /** Begins its first try at the last block, if that suits, and starts its reads. {@code cut} will make no block. */
+    void startReads(Cut cut, Task.Maker maker) throws Refusal {
+        if (current != null || !isFresh(cut.previousStamp()) || !cut.admits(maker.subject())) {
+            return;
+        }
+        Ran ran = execute(cut, maker, cut.timeAt(cut.previousStamp()));
+        if (ran.execution().result() == null) {
+            reads = ran.execution().transaction().reads();
+            Try attempt = begin(cut, cut.previousStamp());
+            missing.forEach(question -> ask(cut, attempt, ran.task(), question));
+        }
+    }
+
+    private void claim(Cut cut, Try attempt, boolean carried) {
+        if (!attempt.awaitsSilentGroup) {
+            cut.claim(new Cut.Claim(reads, attempt.frame, attempt.awaited, carried));
+            cut.claim(new Cut.Claim(lostReads, attempt.frame, attempt.awaited, carried));
+        }
+    }
+
     /**
-     * Notes what its reads wait for, on the replica's thread and before a cut. A group that is down must not stop this one's
-     * updates. A slow one may delay those that conflict.
+     * Carries its claim into the next cut, on the replica's thread, and notes what its reads wait for. A group that is down
+     * must not stop this one's updates. A slow one may delay those that conflict.
      */
-    void noteAwaited() {
+    void carryClaim(Cut cut) {
         Try attempt = Objects.requireNonNull(current);
         attempt.awaitsSilentGroup = mayAwait(attempt, leading.hold()::isSilent);
         for (int group : node.topology().groupNumbers()) {
             attempt.awaited.set(group, mayAwait(attempt, other -> other == group));
+        }
+        if (waiting) {
+            claim(cut, attempt, true);
         }
     }
 
@@ -199,6 +220,12 @@ final class Trial implements Answers {
         return attempt.started.values().stream().anyMatch(asked -> asked.mayAwaitSilentGroup(groups));
     }
 
+    /** Sets the least that {@code cx.now()} gives. */
+    Trial noEarlierThan(long micros) {
+        earliestMicros = micros;
+        return this;
+    }
+
     private Ran execute(Cut cut, Task.Maker maker, long time) throws Refusal {
         used.clear();
         missing.clear();
@@ -213,13 +240,16 @@ final class Trial implements Answers {
     private @Nullable Ready run(Cut cut, Task.Maker maker) throws Refusal {
         // Tries of one frame may commit in any order, so they share its time. The run before a try only finds its
         // reads.
-        long time = current == null ? cut.stamp() : current.frame;
+        long time = Math.max(earliestMicros, current == null ? cut.timeAt(cut.stamp()) : current.timeMicros);
         Ran ran = execute(cut, maker, time);
         Task task = ran.task();
         Execution execution = ran.execution();
         if (execution.result() instanceof Failure failure && !failure.wasThrown()) {
             cut.show(execution.logged());
             throw new Refusal(failure);
+        }
+        if (!leading.fences().admit(cut, maker, task, execution)) {
+            return null;
         }
         if (used.isEmpty() && missing.isEmpty()) {
             return unlessClaimed(cut, execution, time, null);
@@ -247,15 +277,16 @@ final class Trial implements Answers {
      */
     private long firstFrame(Cut cut) {
         long previous = cut.previousStamp();
-        boolean suits = previous > sealedOnArrival
-                && previous > after
-                && !leading.recentWrites().conflictWith(reads, previous);
-        return suits ? previous : cut.stamp();
+        return isFresh(previous) && !leading.recentWrites().conflictWith(reads, previous) ? previous : cut.stamp();
+    }
+
+    private boolean isFresh(long previous) {
+        return previous > sealedOnArrival && previous > after;
     }
 
     /** If it is not and never will be, this begins another try. */
     private boolean isInOrder(ReadFrame at, Cut cut) {
-        Heights groups = new Heights(node.topology().groups());
+        Heights groups = new Heights(node.topology().groupBound());
         groups.addAll(at.heights());
         groups.add(node.group(), 0);
         Verdict verdict = leading.frames().orders(at.frame(), groups);
@@ -275,7 +306,9 @@ final class Trial implements Answers {
             return new Ready(execution, new Inputs(time, at, answers, thrown));
         }
         long frame = at == null ? RecentWrites.NO_FRAME : at.frame();
-        if (cut.isClaimed(execution.transaction(), frame, claim -> yieldsTo(claim, at))) {
+        Cut.Claim spoilt = cut.claimAgainst(execution.transaction(), frame, claim -> yieldsTo(claim, at));
+        if (spoilt != null) {
+            yieldedFrame = spoilt.frame();
             return null;
         }
         return new Ready(execution, new Inputs(time, at, answers, null));
@@ -283,6 +316,10 @@ final class Trial implements Answers {
 
     /** Once its patience is spent, it waits only for groups that it has read itself: no other may make it late. */
     private boolean yieldsTo(Cut.Claim claim, @Nullable ReadFrame at) {
+        // Two tries that each waited for the other's frame would wait for ever.
+        if (claim.carried() && (at != null || claim.frame() != yieldedFrame)) {
+            return false;
+        }
         return node.now() < patientUntil
                 || (at != null
                         && claim.awaited().stream()
@@ -291,17 +328,16 @@ final class Trial implements Answers {
     }
 
     private void restart(Cut cut) {
-        conflicts++;
-        claiming |=
-                conflicts >= CONFLICTS_BEFORE_CLAIM || SPARE_TRIES * (node.now() - triedAt) > deadlineAt - node.now();
+        claiming = true;
         lostReads = reads.size() >= lostReads.size() ? reads : lostReads;
         node.counters().increment(Counter.CONFLICTS);
-        begin(cut, cut.stamp());
+        // Or each update that it has let through would make it claim again, and stop the next.
+        boolean awaitedSilentGroup = current != null && current.awaitsSilentGroup;
+        begin(cut, cut.stamp()).awaitsSilentGroup = awaitedSilentGroup;
     }
 
     private Try begin(Cut cut, long frame) {
-        current = new Try(frame, Budget.of(node.limits()));
-        triedAt = node.now();
+        current = new Try(frame, cut.timeAt(frame), Budget.of(node.limits()));
         cut.wantSeal(frame);
         return current;
     }
@@ -321,8 +357,17 @@ final class Trial implements Answers {
                         .ask(
                                 question,
                                 terms,
+                                mustWatchReads(),
                                 conclusion -> leading.turnstile()
                                         .pass(() -> answered(attempt, task, question, conclusion)))));
+    }
+
+    /**
+     * A claim holds only while its reads are known not to wait for a silent group, and what a reader waits for is not known.
+     * For the replica's thread.
+     */
+    private boolean mustWatchReads() {
+        return claiming && leading.inquiries().isAnySilent(leading.hold()::isSilent);
     }
 
     private void answered(Try attempt, Task task, Question question, Conclusion conclusion) {
@@ -348,7 +393,7 @@ final class Trial implements Answers {
 
     /** Adds up the reads as the update made them, however many of them were equal and ran once. */
     private ReadFrame readFrame(Try attempt, Task task, Execution execution) throws Refusal {
-        Heights heights = new Heights(node.topology().groups());
+        Heights heights = new Heights(node.topology().groupBound());
         Budget left = Budget.of(node.limits());
         left.add(0, -execution.steps(), 0);
         long answerBytes = 0;

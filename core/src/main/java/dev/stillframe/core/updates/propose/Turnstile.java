@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.base.thread.Owner;
 import java.util.ArrayDeque;
 
 /**
@@ -7,6 +8,7 @@ import java.util.ArrayDeque;
  * meanwhile waits here. That is only what has arrived during one run, which has a limit of time.
  */
 final class Turnstile {
+    private final Owner owner = Owner.current();
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     private boolean lent;
 
@@ -20,6 +22,7 @@ final class Turnstile {
 
     /** Runs something now if the replica's thread has the jobs, or else as soon as it does. */
     void pass(Runnable action) {
+        owner.check();
         if (lent) {
             waiting.add(action);
         } else {

@@ -33,7 +33,7 @@ public final class Panel {
 
     private static final int SAMPLE_BURST = 4;
 
-    /** A crowd's blocks are fuller, so its samples are this many times rarer. */
+    /** A crowd's blocks are fuller, so its samples are this many times rarer. Each goes to one follower in turn, and to the one that must be warm after a failover. */
     private static final int CROWD_FACTOR = 4;
 
     /** What is to become of a block. */
@@ -77,12 +77,18 @@ public final class Panel {
 
     private long usualMicros;
     private long samplesSpentUntil;
+    private int lastSampled;
 
     public Panel(Node node) {
         this.node = node;
+        this.usual = after(node.settings().replica());
+    }
+
+    /** The next voter in line that is no reader, if there is one. It would reproduce the blocks of this one. */
+    private int after(int leader) {
         int voting = node.topology().voting();
-        int next = (node.settings().replica() + 1) % voting;
-        this.usual = IntStream.range(0, voting - 1)
+        int next = (leader + 1) % voting;
+        return IntStream.range(0, voting - 1)
                 .map(step -> (next + step) % voting)
                 .filter(replica -> !isReader(replica))
                 .findFirst()
@@ -95,9 +101,12 @@ public final class Panel {
         hearing.askAgainAt = node.now() + patienceMicros(proposal);
         open.add(hearing);
         // Whoever is asked needs the blocks before, so a sample waits until those are in the log.
-        boolean sampled = open.size() == 1 && takeSample(crowded);
+        int sampled =
+                open.size() > 1 || !takeSample(crowded) ? 0 : crowded ? 1 << after(usual) | 1 << nextToSample() : -1;
         for (int replica = 0; replica < node.topology().voting(); replica++) {
-            if (replica == usual || sampled || node.limits().get(Limit.REPRODUCE_ALL_MS) == 0) {
+            if (replica == usual
+                    || (sampled & 1 << replica) != 0
+                    || node.limits().get(Limit.REPRODUCE_ALL_MS) == 0) {
                 send(replica, hearing);
             }
         }
@@ -201,6 +210,18 @@ public final class Panel {
 
     private static long transitMicros(Proposal proposal) {
         return proposal.commands().length / 8;
+    }
+
+    /** Takes the followers in turn, leaving out the usual one if there are others. */
+    private int nextToSample() {
+        int voting = node.topology().voting();
+        for (int step = 0; step < voting; step++) {
+            lastSampled = (lastSampled + 1) % voting;
+            if (lastSampled != usual && lastSampled != node.settings().replica()) {
+                break;
+            }
+        }
+        return lastSampled;
     }
 
     private boolean takeSample(boolean crowded) {

@@ -1,13 +1,14 @@
 package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.across.message.Triage;
+import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.across.reshard.Plan;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.runtime.call.Request;
-import java.util.SortedMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Something that only a group's leader can do. */
@@ -23,10 +24,19 @@ public sealed interface Command {
     record Barrier() implements Command {}
 
     /** The first half of a deployment. */
-    record Install(Release release, byte[] jar) implements Command {}
+    record Install(Release release, byte[] jar) implements Command {
+        /** Ends the refusal of a group that is still reading its rows. */
+        public static final String UNFINISHED = " with this jar; deploy it again to get the verdict";
+    }
+
+    /** Ends a deployment whose first half has failed. */
+    record Withdraw(Release release) implements Command {}
 
     /** The second half, once every group has the jar. */
     record Activate(Release release) implements Command {}
+
+    /** Activates an older group's release in a new one, unless a deployment has overtaken it. From cluster version 3 on. */
+    record Equip(Release release) implements Command {}
 
     /** Deletes what is left of a removed table or service. */
     record Drop(String name) implements Command {}
@@ -37,17 +47,28 @@ public sealed interface Command {
     /** Begins to move a shard to a group, or asks how far that has come. */
     record MoveShard(String shard, int group) implements Command {}
 
-    /** Readies a group for its removal, or asks how far that has come. */
-    record RetireGroup() implements Command {}
+    /** Readies a group to be removed by the change that follows an epoch, or asks how far that has come. */
+    record RetireGroup(long epoch) implements Command {
+        /** As release 0.2.0 asks for it. */
+        public RetireGroup() {
+            this(Retirement.ANY_EPOCH);
+        }
+    }
 
-    /** Asks what a group's rows of a service say about their shard keys. */
-    record SurveyKeys(String service) implements Command {}
+    /** Offers a change as the one that begins an epoch, and asks which was taken. */
+    record ProposeEpoch(long epoch, String change) implements Command {}
+
+    /** Tells a new group that it has missed no deployment, if it runs these releases. */
+    record ConfirmReleases(List<Release> releases) implements Command {}
+
+    /** Asks where a service's shards lie. */
+    record DescribeShards(String service) implements Command {}
 
     /** Begins to change a service's number of shards, or asks how far that has come. */
-    record ReshardService(String service, int shards, SortedMap<String, String> keys) implements Command {}
+    record ReshardService(String service, int shards) implements Command {}
 
     static Command read(Decoder in) {
-        return switch (in.below(10)) {
+        return switch (in.below(15)) {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
             case 1 -> new Barrier();
             case 2 -> new Install(Release.read(in), in.bytes());
@@ -55,8 +76,17 @@ public sealed interface Command {
             case 5 -> new Messages(Triage.read(in));
             case 6 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE));
             case 7 -> new RetireGroup();
-            case 8 -> new SurveyKeys(in.string());
-            case 9 -> new ReshardService(in.string(), in.below(Integer.MAX_VALUE), Plan.readKeys(in));
+            case 11 -> new RetireGroup(in.i64());
+            case 12 -> new ProposeEpoch(in.i64(), in.string());
+            case 13 -> new ConfirmReleases(in.list(Release::read));
+            case 14 -> new Equip(Release.read(in));
+            case 8 -> new DescribeShards(in.string());
+            case 9 -> {
+                var reshard = new ReshardService(in.string(), in.below(Integer.MAX_VALUE));
+                Plan.skipGuesses(in);
+                yield reshard;
+            }
+            case 10 -> new Withdraw(Release.read(in));
             default -> new Drop(in.string());
         };
     }
@@ -76,13 +106,17 @@ public sealed interface Command {
                 out.bytes(install.jar());
             }
             case Activate activate -> activate.release().write(out.u8(3));
+            case Equip equip -> equip.release().write(out.u8(14));
+            case Withdraw withdraw -> withdraw.release().write(out.u8(10));
             case Messages messages -> messages.triage().write(out.u8(5));
             case MoveShard move -> out.u8(6).string(move.shard()).varint(move.group());
-            case RetireGroup _ -> out.u8(7);
-            case SurveyKeys survey -> out.u8(8).string(survey.service());
+            case RetireGroup retire when retire.epoch() == Retirement.ANY_EPOCH -> out.u8(7);
+            case RetireGroup retire -> out.u8(11).i64(retire.epoch());
+            case ProposeEpoch propose -> out.u8(12).i64(propose.epoch()).string(propose.change());
+            case ConfirmReleases confirm -> out.u8(13).list(confirm.releases(), Release::write);
+            case DescribeShards survey -> out.u8(8).string(survey.service());
             case ReshardService reshard ->
-                Plan.writeKeys(
-                        reshard.keys(), out.u8(9).string(reshard.service()).varint(reshard.shards()));
+                out.u8(9).string(reshard.service()).varint(reshard.shards()).varint(0);
             case Drop drop -> out.u8(4).string(drop.name());
         }
     }
@@ -91,12 +125,16 @@ public sealed interface Command {
         return switch (this) {
             case Call call -> (int) HeapBytes.of(call.request().argument().length);
             case Install install -> install.jar().length;
+            case ProposeEpoch propose -> propose.change().length();
             case Barrier _,
+                    ConfirmReleases _,
                     Activate _,
+                    Equip _,
+                    Withdraw _,
                     Drop _,
                     Messages _,
                     MoveShard _,
-                    SurveyKeys _,
+                    DescribeShards _,
                     ReshardService _,
                     RetireGroup _ -> 0;
         };

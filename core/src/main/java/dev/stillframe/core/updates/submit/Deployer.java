@@ -1,7 +1,9 @@
 package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.app.InvalidApplication;
+import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Release;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Deployer {
     private static final long ROUND_MICROS = 30_000_000;
+    private static final long WITHDRAWAL_MICROS = 2_000_000;
 
     private final Node node;
     private final Submissions submissions;
@@ -48,7 +52,8 @@ public final class Deployer {
             done.accept(new Failure(Code.BAD_REQUEST, "the spread must be from 1 to " + Release.MAX_SPREAD));
             return;
         }
-        node.host().bulkWorker().submit(() -> check(jar, same ? 1 : spread), checked -> {
+        int version = node.topology().version();
+        node.host().bulkWorker().submit(() -> check(jar, same ? 1 : spread, version), checked -> {
             node.timers().refresh();
             Release release = checked.release();
             if (release == null) {
@@ -63,9 +68,44 @@ public final class Deployer {
         });
     }
 
-    /** Brings a new group up to the releases that a state runs, since deployments that it did not hear of have left it out. */
-    public void equip(int group, Rows state, Consumer<Response> done) {
-        equip(group, Deployment.of(state.get(Deployment.key())).releases(), state, done);
+    /** Brings a new group up to the releases that this one runs, since deployments that it did not hear of have left it out. */
+    public void equip(int group, Supplier<Rows> certified, Consumer<Response> done) {
+        if (node.topology().version() < Version.THIRD) {
+            equip(group, releasesOf(certified.get()), certified.get(), done);
+            return;
+        }
+        confirm(group, certified, response -> {
+            if (response instanceof Failure failure && failure.code() == Code.CONFLICT) {
+                equip(group, releasesOf(certified.get()), certified.get(), equipped -> {
+                    if (equipped instanceof Answer) {
+                        confirm(group, certified, done);
+                    } else {
+                        done.accept(equipped);
+                    }
+                });
+            } else {
+                done.accept(response);
+            }
+        });
+    }
+
+    /** The barrier brings a leader's certified state up to every deployment that was acknowledged. */
+    private void confirm(int group, Supplier<Rows> certified, Consumer<Response> done) {
+        ask(node.group(), new Command.Barrier(), barrier -> {
+            if (barrier instanceof Answer) {
+                ask(group, new Command.ConfirmReleases(releasesOf(certified.get())), done);
+            } else {
+                done.accept(barrier);
+            }
+        });
+    }
+
+    private static List<Release> releasesOf(Rows state) {
+        return Deployment.of(state.get(Deployment.key())).releases();
+    }
+
+    private void ask(int group, Command command, Consumer<Response> done) {
+        submissions.submit(group, command, 0, node.now() + ROUND_MICROS, (response, _) -> done.accept(response));
     }
 
     private void equip(int group, List<Release> releases, Rows state, Consumer<Response> done) {
@@ -74,7 +114,9 @@ public final class Deployer {
             return;
         }
         Release release = releases.getFirst();
-        install(List.of(group), release, Objects.requireNonNull(state.get(Jars.key(release))), response -> {
+        Command second =
+                node.topology().version() < Version.THIRD ? new Command.Activate(release) : new Command.Equip(release);
+        install(List.of(group), release, Objects.requireNonNull(state.get(Jars.key(release))), second, response -> {
             if (response instanceof Answer) {
                 equip(group, releases.subList(1, releases.size()), state, done);
             } else {
@@ -86,7 +128,7 @@ public final class Deployer {
     /** It starts again if the groups have changed meanwhile. */
     private void spread(Release release, byte[] jar, Consumer<Response> done) {
         List<Integer> groups = node.topology().groupNumbers();
-        install(groups, release, jar, response -> {
+        install(groups, release, jar, new Command.Activate(release), response -> {
             if (groups.equals(node.topology().groupNumbers())) {
                 done.accept(response);
             } else {
@@ -95,14 +137,27 @@ public final class Deployer {
         });
     }
 
-    private void install(List<Integer> groups, Release release, byte[] jar, Consumer<Response> done) {
+    private void install(List<Integer> groups, Release release, byte[] jar, Command second, Consumer<Response> done) {
         tell(groups, new Command.Install(release, jar), 0, (failures, installed) -> {
             if (failures.isEmpty()) {
-                activate(groups, release, installed, done);
+                activate(groups, release, second, installed, done);
             } else {
-                done.accept(failures.getFirst());
+                giveUp(groups, release, failures, done);
             }
         });
+    }
+
+    /** Takes the release's fences down, unless the next try will need them. A group that is down lets its own lapse. */
+    private void giveUp(List<Integer> groups, Release release, List<Failure> failures, Consumer<Response> done) {
+        Failure refusal = failures.stream()
+                .filter(failure -> !failure.message().endsWith(Command.Install.UNFINISHED))
+                .findFirst()
+                .orElse(null);
+        if (refusal == null || node.topology().version() < Version.THIRD) {
+            done.accept(failures.getFirst());
+        } else {
+            tell(groups, new Command.Withdraw(release), 0, WITHDRAWAL_MICROS, (_, _) -> done.accept(refusal));
+        }
     }
 
     /** Deletes what deployments have left of a table or a service, in whichever groups have some. */
@@ -120,10 +175,11 @@ public final class Deployer {
         });
     }
 
-    private void activate(List<Integer> groups, Release release, long installed, Consumer<Response> done) {
+    private void activate(
+            List<Integer> groups, Release release, Command second, long installed, Consumer<Response> done) {
         tell(
                 groups,
-                new Command.Activate(release),
+                second,
                 installed,
                 (failures, activated) -> done.accept(
                         failures.isEmpty()
@@ -134,9 +190,20 @@ public final class Deployer {
                                                 + failures.getFirst().message())));
     }
 
-    private Checked check(byte[] jar, int spread) {
+    private Checked check(byte[] jar, int spread, int version) {
         try {
-            return new Checked(new Release(node.host().load(jar, spread).name(), Release.versionOf(jar), spread), "");
+            Program program = node.host().load(jar, spread);
+            if (version < Version.THIRD && program.declaresOwnersOfRows()) {
+                return new Checked(
+                        null,
+                        "its tables use shardedBy, shardedByKey or perShard, which nodes of 0.2.0 cannot load: first run `stillframe upgrade`");
+            }
+            if (version < Version.THIRD && program.usesNewerClasses()) {
+                return new Checked(
+                        null,
+                        "it uses MessageDigest, Mac, Normalizer or Currency, which nodes of 0.2.0 cannot load: first run `stillframe upgrade`");
+            }
+            return new Checked(new Release(program.name(), Release.versionOf(jar), spread), "");
         } catch (InvalidApplication e) {
             return new Checked(null, String.valueOf(e.getMessage()));
         }
@@ -144,10 +211,19 @@ public final class Deployer {
 
     /** Submits a command to some groups, and goes on with their failures and latest stamp once all have replied. */
     private void tell(List<Integer> groups, Command command, long after, BiConsumer<List<Failure>, Long> then) {
+        tell(groups, command, after, ROUND_MICROS, then);
+    }
+
+    private void tell(
+            List<Integer> groups,
+            Command command,
+            long after,
+            long allowedMicros,
+            BiConsumer<List<Failure>, Long> then) {
         List<Long> stamps = new ArrayList<>();
         List<Failure> failures = new ArrayList<>();
         for (int group : groups) {
-            submissions.submit(group, command, after, node.now() + ROUND_MICROS, (response, stamp) -> {
+            submissions.submit(group, command, after, node.now() + allowedMicros, (response, stamp) -> {
                 stamps.add(stamp);
                 if (response instanceof Failure failure) {
                     failures.add(failure);
@@ -160,12 +236,10 @@ public final class Deployer {
     }
 
     private Answer answer(Release release, long stamp) {
-        return new Answer(Json.object(out -> {
-            out.writeObjectFieldStart("result");
+        byte[] result = Json.object(out -> {
             out.writeStringField("application", release.application());
             out.writeStringField("version", release.version());
-            out.writeEndObject();
-            tokens.writeJson(new Heights(0), stamp, out);
-        }));
+        });
+        return new Answer(Json.result(result, out -> tokens.writeJson(new Heights(0), stamp, out)));
     }
 }

@@ -4,7 +4,6 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
@@ -13,6 +12,7 @@ import dev.stillframe.core.group.work.Subject;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.updates.block.Fingerprint;
 import java.util.HexFormat;
 
 /**
@@ -20,8 +20,8 @@ import java.util.HexFormat;
  *
  * @param code names the code that made this. A leader that runs other code parses the update again
  * @param argument as the method's codec stores it
- * @param typed a short hash of the call as it came, if it has an idempotency key
- * @param understood the same of the call with its stored argument
+ * @param typed for a leader of release 0.2.0, the unsalted {@link Fingerprint} of a call with an idempotency key
+ * @param understood the other half of that
  */
 public record Parsed(String shard, int group, long code, byte[] argument, long typed, long understood) {
     /** This runs the constructors of the service's records, so it is for a thread that may run service code. */
@@ -30,22 +30,22 @@ public record Parsed(String shard, int group, long code, byte[] argument, long t
         Shard shard = bound.shard();
         byte[] argument = Arguments.convert(
                 shard, limits, Code.BAD_REQUEST, () -> bound.method().argument().toBytes(bound.argument()));
-        boolean keyed = request.idempotencyKey() != null;
-        return new Parsed(
-                shard.name(),
-                shard.group(),
-                codeOf(shard),
-                argument,
-                keyed ? typedHash(request) : 0,
-                keyed ? hash(request, argument) : 0);
+        return new Parsed(shard.name(), shard.group(), codeOf(shard), argument, 0, 0);
     }
 
     public static Subject subjectOf(Request request) {
         return new Subject(request.service(), request.method(), request.argument());
     }
 
-    public static long typedHash(Request request) {
-        return hash(request, request.argument());
+    /** What a leader of release 0.2.0 expects. Later ones hash the call themselves. */
+    Parsed withFingerprintOf(Request request) {
+        return new Parsed(
+                shard,
+                group,
+                code,
+                argument,
+                Fingerprint.hash(Fingerprint.UNSALTED, request, request.argument()),
+                Fingerprint.hash(Fingerprint.UNSALTED, request, argument));
     }
 
     static Parsed read(Decoder in) {
@@ -65,14 +65,5 @@ public record Parsed(String shard, int group, long code, byte[] argument, long t
     private static long codeOf(Shard shard) {
         return HexFormat.fromHexDigitsToLong(shard.placement().release().version(), 0, 16)
                 + shard.placement().shardsOf(shard.service()).size();
-    }
-
-    private static long hash(Request request, byte[] text) {
-        return new Decoder(Sha256.of(new Encoder()
-                        .string(request.caller())
-                        .string(request.method())
-                        .raw(text)
-                        .toBytes()))
-                .i64();
     }
 }

@@ -3,6 +3,7 @@ package dev.stillframe.core.updates.submit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
@@ -13,7 +14,6 @@ import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.block.ReadFrame;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +70,7 @@ public record Settled(
         if (where == null) {
             return response;
         }
-        Json.Writer position = out -> {
+        JsonOutput.Text position = out -> {
             Heights heights = new Heights(0);
             heights.add(where.group(), where.height());
             tokens.writeJson(heights, stamp, out);
@@ -80,12 +80,7 @@ public record Settled(
         };
         return switch (response) {
             case Failure thrown -> thrown.at(position);
-            case Answer result ->
-                new Answer(Json.object(out -> {
-                    out.writeFieldName("result");
-                    out.writeRawValue(new String(result.json(), StandardCharsets.UTF_8));
-                    position.write(out);
-                }));
+            case Answer result -> new Answer(Json.result(result.json(), position));
         };
     }
 }

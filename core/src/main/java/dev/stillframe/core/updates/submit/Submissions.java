@@ -12,7 +12,6 @@ import dev.stillframe.core.runtime.link.Route;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Identity;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +40,6 @@ public final class Submissions {
 
     /** So many are worth a batch at any time, and would keep a leader busy past its tick. */
     private static final int BATCH = 128;
-
-    private static final int METHOD_SLOTS = 4096;
 
     private static final class Submission {
         final long number;
@@ -82,8 +79,7 @@ public final class Submissions {
     private final List<Submission> unsent = new ArrayList<>();
     private final List<Submission> urgent = new ArrayList<>();
 
-    /** Whether a method called reads when it last ran. Two that share a slot cost only time. */
-    private final BitSet callsReads = new BitSet(METHOD_SLOTS);
+    private final ReadingMethods reading = new ReadingMethods();
 
     private final int[] counts;
     private final long[] settledAt;
@@ -96,6 +92,7 @@ public final class Submissions {
     /** Some command has no leader to wait for, and is looked at in every turn. */
     private boolean adrift;
 
+    private long reviewedEpoch;
     private long reviewedLeaders;
     private long sendAt;
     private long nextNumber;
@@ -116,11 +113,17 @@ public final class Submissions {
 
     /** {@code done} is called once, by the deadline. */
     public void submit(int group, Command command, long after, long deadlineAt, Done done) {
+        // Only a call or a barrier can rightly name a group that this node has yet to hear of.
+        if (!(command instanceof Command.Call || command instanceof Command.Barrier)
+                && !node.topology().hasGroup(group)) {
+            done.settled(new Failure(Code.BAD_REQUEST, "there is no group " + Topology.groupName(group)), 0);
+            return;
+        }
         hold(command.bytes());
         var submission = new Submission(nextNumber++, group, command, after, deadlineAt, done);
         open.put(submission.number, submission);
         counts[group]++;
-        if (command instanceof Command.Call call && callsReads.get(slotOf(call))) {
+        if (reading.includes(command)) {
             // If it comes before the last block is sealed, its reads can take that block's frame.
             urgent.add(submission);
             return;
@@ -153,8 +156,8 @@ public final class Submissions {
         Submission submission = open.get(settled.attempt().number());
         if (submission != null && (settled.stamp() > 0 || settled.term() == submission.term)) {
             settledAt[submission.group] = node.now();
-            if (settled.place() != null && submission.command instanceof Command.Call call) {
-                callsReads.set(slotOf(call), settled.place().reads() != null);
+            if (settled.place() != null) {
+                reading.note(submission.command, settled.place());
             }
             if (node.topology().hasGroup(settled.movedTo())) {
                 sendOn(settled.attempt().number(), submission, settled.movedTo());
@@ -215,8 +218,10 @@ public final class Submissions {
         if (!open.isEmpty()
                 && (adrift
                         || leaders.version() != reviewedLeaders
+                        || node.topology().epoch() != reviewedEpoch
                         || node.timers().isDue(reviewAt))) {
             reviewedLeaders = leaders.version();
+            reviewedEpoch = node.topology().epoch();
             reviewAt = Long.MAX_VALUE;
             adrift = false;
             unsent.clear();
@@ -231,12 +236,6 @@ public final class Submissions {
         List<Submission> due = List.copyOf(waiting);
         waiting.clear();
         due.forEach(this::review);
-    }
-
-    private static int slotOf(Command.Call call) {
-        int hash = 31 * call.request().service().hashCode()
-                + call.request().method().hashCode();
-        return Math.floorMod(hash, METHOD_SLOTS);
     }
 
     private long microsToGather(long deadlineAt) {

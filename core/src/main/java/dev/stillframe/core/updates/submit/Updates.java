@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.submit;
 
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
@@ -119,7 +120,9 @@ public final class Updates {
     private void forward(Open update, Parsed parsed) {
         Request request = update.request();
         boolean small = Math.max(request.argument().length, parsed.argument().length) <= SENT_PARSED_BYTES;
-        Command call = new Command.Call(request.to(parsed.shard()), small ? parsed : null);
+        boolean hashed = request.idempotencyKey() != null && node.topology().version() < Version.THIRD;
+        Parsed sent = !small ? null : hashed ? parsed.withFingerprintOf(request) : parsed;
+        Command call = new Command.Call(request.to(parsed.shard()), sent);
         try {
             refuseIf((request.argument().length > SMALL_ARGUMENT_BYTES && !hasRoom(parsed.group(), call.bytes()))
                     || (submissions.count() >= mostOpen && submissions.count(parsed.group()) >= mostOpen / 2));

@@ -113,6 +113,23 @@ class ElectionTest {
     }
 
     @Test
+    void theOthersDoNotWaitForAnHeirThatHearsThemLate() {
+        Group group = Group.running(7);
+        group.lost = letter -> {
+            if (letter.to() == 1) {
+                group.after(100_000, () -> group.deliver(letter));
+            }
+            return letter.to() == 1;
+        };
+        group.run(500);
+
+        group.machine(0).kill();
+
+        assertThat(group.millisToCommit()).isLessThan(100);
+        assertThat(group.leaderIndex()).isEqualTo(2);
+    }
+
+    @Test
     void slowDisksAndLinksStillElect() {
         Group group = new Group(5, 1, Group.LARGE_HEAP);
         group.latencyMicros = 80_000;
@@ -182,6 +199,21 @@ class ElectionTest {
         assertThat(group.leaderIndex()).isNotZero();
         group.work(2_000);
         assertThat(group.leaderIndex()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thePreferredReplicaWaitsFarLongerIfItWasTooSlowAsTheLeader(boolean leading) {
+        Group group = Group.running(3);
+        if (leading) {
+            group.machine(0).input(Raft::decline);
+        }
+        group.machine(0).input(raft -> raft.abstain(true));
+        group.work(1_000);
+        group.machine(0).input(Raft::decline);
+        group.machine(0).input(raft -> raft.abstain(false));
+        group.work(40_000);
+        assertThat(group.leaderIndex() == 0).isEqualTo(!leading);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.stillframe.core.group.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.consensus.Message.Ack;
 import dev.stillframe.core.group.consensus.Message.Append;
 import dev.stillframe.core.group.consensus.Message.Rejection;
@@ -22,6 +23,23 @@ class ReplicationTest {
         assertThat(group.count(Ack.class)).isEqualTo(200 * 6);
         assertThat(group.sent).hasSize(200 * 12);
         assertThat(group.machine(3).fuse.syncs() - syncs).isEqualTo(200);
+    }
+
+    @Test
+    void aLateAckFromAFollowerThatTheLogHasJustLeftBehindAsksForATurn() {
+        Group group = Group.running(3, 1, Group.SMALL_HEAP);
+        group.work(50);
+        Group.Letter late = group.sent.stream()
+                .filter(letter -> letter.from() == 2 && letter.message() instanceof Ack)
+                .toList()
+                .getLast();
+        group.isolate(2);
+        group.work(3_000);
+        Raft leader = group.raft(0);
+
+        leader.compact(leader.commitIndex());
+
+        assertThat(leader.receive(2, new Decoder(late.bytes()))).isTrue();
     }
 
     @Test

@@ -169,8 +169,9 @@ class LogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"vote", "log-000000000001"})
+    @ValueSource(strings = {"vote", "log-000000000002"})
     void aNewerFormatStopsTheStart(String name) throws IOException {
+        open();
         ByteBuffer bytes = ByteBuffer.wrap(Envelope.readFile(disk, name)).putInt(4, 2);
         bytes.putInt(32, Envelope.checksum(bytes.array(), 0, 32));
         disk.open(name).write(0, bytes.array(), 0, Envelope.BYTES);

@@ -148,14 +148,14 @@ class HabitTest {
         Map<String, Long> byKey = new HashMap<>();
         Arrays.stream(numbers).forEach(order -> byKey.put(orderKey(order), order));
         Invocation[] calls = Arrays.stream(numbers).mapToObj(this::call).toArray(Invocation[]::new);
-        new Guesser().warm(habit.plan(), calls, calls.length, new Guesser.Rows() {
+        new Guesser().warm(habit.plan(), calls, new Guesser.Rows() {
             @Override
             public Decoder peek(int group, Encoder key) {
                 return rowOf(byKey.get(name(group, key)));
             }
 
             @Override
-            public void expect(int group, Encoder key) {
+            public void expect(int group, Encoder key, boolean scans) {
                 done.add(name(group, key));
             }
 

@@ -13,9 +13,9 @@ final class Catalogue {
     enum Kind {
         ITEMS(10, 200),
         PRICES(5, 3),
-        STOCK(5, 2),
-        RATINGS(3, 4),
-        BY_TERM(10, 1);
+        STOCK(5, 6),
+        RATINGS(3, 12),
+        BY_TERM(10, 2);
 
         final int shards;
         final int valueBytes;

@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
 public final class StoreBenchmark {
     private static final int LISTINGS_PER_PAGE = 12;
     private static final int PAGE_ROWS = LISTINGS_PER_PAGE * Catalogue.LISTING.length;
-    private static final int PAGES = 40_000;
+    private static final int PAGES = 300;
+    private static final int ROUNDS = 200;
     private static final int LOAD_BLOCK_ROWS = 2_000;
     private static final int ROWS_PER_BLOCK = 8;
 
@@ -50,19 +51,30 @@ public final class StoreBenchmark {
         print("off the heap, MB", store.usedBytes() / 1e6);
         print("on the heap, MB", store.heapBytes() / 1e6);
 
-        for (boolean skewed : new boolean[] {false, true}) {
-            for (boolean prefetching : new boolean[] {false, true}) {
-                String how = (skewed ? "Zipf" : "flat") + (prefetching ? ", prefetched" : "") + ", ns a row";
-                print("find, " + how, median(() -> pages(skewed, prefetching)));
-            }
-        }
-        print("scan of 10 rows, ns", median(() -> scans(false)));
-        print("scan of 10 rows, prefetched, ns", median(() -> scans(true)));
-        print("changed row, ns", median(this::changes));
+        lookUpAndChange("by branches");
+        long start = System.nanoTime();
+        store.hashIndexes().buildAll();
+        print("hashing, ns a row", (System.nanoTime() - start) / (4.0 * catalogue.products));
+        print("hash indexes, MB", store.hashIndexes().sizeBytes() / 1e6);
+        lookUpAndChange("by hash");
+        print("scan of 10 rows, ns", undisturbed(() -> scans(false)));
+        print("scan of 10 rows, prefetched, ns", undisturbed(() -> scans(true)));
         print("off the heap after those changes, MB", store.usedBytes() / 1e6);
         fill(Catalogue.Kind.ITEMS);
         fill(Catalogue.Kind.PRICES);
         print("bytes found, millions", sink / 1e6);
+    }
+
+    private void lookUpAndChange(String way) {
+        for (boolean skewed : new boolean[] {false, true}) {
+            for (boolean prefetching : new boolean[] {false, true}) {
+                String how = (skewed ? "Zipf" : "flat") + (prefetching ? ", prefetched" : "") + ", ns a row";
+                print("find " + way + ", " + how, undisturbed(() -> pages(skewed, prefetching)));
+            }
+        }
+        print("changed row " + way + ", ns", undisturbed(this::changes));
+        frame = Math.max(frame, Arrays.stream(stamps).max().orElseThrow()) + 1;
+        seal();
     }
 
     private void load() {
@@ -83,6 +95,11 @@ public final class StoreBenchmark {
                 }
             }
         }
+        seal();
+    }
+
+    private void seal() {
+        Arrays.fill(stamps, frame);
         IntStream.range(0, Catalogue.GROUPS).forEach(group -> apply(group, frame, Changes.NONE));
     }
 
@@ -141,12 +158,13 @@ public final class StoreBenchmark {
             });
             long start = System.nanoTime();
             for (int shard = 0; prefetching && shard < kind.shards; shard++) {
-                cursor.expect(kind.group(shard), ranges[shard].from(), ranges[shard].from().length);
+                cursor.expectScan(kind.group(shard), ranges[shard].from(), ranges[shard].from().length);
             }
             cursor.prefetch();
             for (int shard = 0; shard < kind.shards; shard++) {
-                sink += cursor.scan(kind.group(shard), ranges[shard], frame, 1 << 20)
-                        .size();
+                if (!cursor.scan(kind.group(shard), ranges[shard], frame, 1 << 20, (_, _, _, _, n) -> sink += n)) {
+                    throw new IllegalStateException("a range is missing");
+                }
             }
             nanos += System.nanoTime() - start;
         }
@@ -211,8 +229,9 @@ public final class StoreBenchmark {
         print("fill of " + kind + ", reader's thread, ns a row", (double) nanos[2] / rows[0]);
     }
 
-    private static double median(Supplier<Double> run) {
-        return IntStream.range(0, 5).mapToDouble(_ -> run.get()).sorted().toArray()[2];
+    /** A tenth of its short rounds are quicker than this, so the machine's other work hardly shows. */
+    private static double undisturbed(Supplier<Double> run) {
+        return IntStream.range(0, ROUNDS).mapToDouble(_ -> run.get()).sorted().toArray()[ROUNDS / 10];
     }
 
     private static void print(String what, double value) {

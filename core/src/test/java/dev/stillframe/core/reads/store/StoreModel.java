@@ -26,6 +26,8 @@ final class StoreModel {
     /** The state at each height, whose stamp is ten times that. */
     final List<Snapshot> states = new ArrayList<>(List.of(Snapshot.EMPTY, Snapshot.EMPTY));
 
+    boolean hashing = true;
+
     private final List<GroupRows.Block> blocks = new ArrayList<>();
     private final int keys;
 
@@ -65,9 +67,9 @@ final class StoreModel {
         int run = random.nextInt(keys);
         boolean scattered = random.nextBoolean();
         for (int i = 0; i < count; i++) {
-            byte[] value = new byte[random.nextInt(200) == 0 ? 2500 : random.nextInt(random.nextBoolean() ? 4 : 150)];
-            random.nextBytes(value);
             byte[] key = scattered ? anyKey() : key(run % TABLES.length, (run + i) % keys);
+            byte[] value = new byte[valueLength(key)];
+            random.nextBytes(value);
             block.put(key, random.nextInt(100) < deletePercent ? null : value);
         }
         Changes.Builder changes = new Changes.Builder();
@@ -83,6 +85,32 @@ final class StoreModel {
         states.add(draft.commit());
         blocks.add(new GroupRows.Block(10L * height(), changes.build()));
         group.apply(10L * height(), changes.build());
+        if (hashing) {
+            hashSome();
+        }
+    }
+
+    /** Half of the first table has rows so small that its leaves are nearly always narrow. */
+    private int valueLength(byte[] key) {
+        if (random.nextInt(200) == 0) {
+            return 2500 << random.nextInt(2);
+        }
+        boolean small = Table.idOf(key, key.length) == TABLES[0] && key[key.length - 1] < 0;
+        return random.nextInt(small ? 28 : random.nextBoolean() ? 18 : 150);
+    }
+
+    /** Builds hash indexes between blocks, and now and then drops one, so that some are always young or half built. */
+    private void hashSome() {
+        if (random.nextInt(40) == 0) {
+            group.table(TABLES[random.nextInt(TABLES.length)]).dropHash();
+        }
+        if (random.nextInt(4) == 0) {
+            group.tables().forEach(table -> table.changes = 0);
+            store.hashIndexes().review();
+        }
+        for (int steps = random.nextInt(4); steps > 0; steps--) {
+            store.hashIndexes().step();
+        }
     }
 
     /** Fills the next few rows of a table from a state that is a few blocks old, and returns whether any are left. */

@@ -15,15 +15,17 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreTest {
     private static final long ROOMY_BYTES = 1L << 30;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void wholeTablesAnswerEveryLookupAndScanAtEveryFrameOfTheWindow(int seed) {
+    @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+    void wholeTablesAnswerEveryLookupAndScanAtEveryFrameOfTheWindow(int seed, boolean hashing) {
         StoreModel model = new StoreModel(ROOMY_BYTES, seed == 3 ? 60_000 : 6000, seed);
+        model.hashing = hashing;
         // The largest has tables of several branches.
         IntStream.range(0, seed == 3 ? 8 : 1).forEach(_ -> model.block(seed == 3 ? 30_000 : 3000, 0));
         model.fillAll();
@@ -102,6 +104,19 @@ class StoreTest {
     }
 
     @Test
+    void aFullStoreGivesUpHotRowsOnlyAsFastAsItTakesOthers() {
+        StoreModel model = new StoreModel(16 << 20, 1, 0);
+        long least = Long.MAX_VALUE;
+        for (int offer = 0; offer < 200_000; offer++) {
+            byte[] key = StoreModel.key(0, model.random.nextInt(1 << 24));
+            model.store.offer(0, key, new byte[200], 10);
+            model.store.offer(0, key, new byte[200], 10);
+            least = offer < 100_000 ? least : Math.min(least, model.store.hotBytes());
+        }
+        assertThat(least).isGreaterThan(model.store.capacityBytes() * 3 / 4);
+    }
+
+    @Test
     void memoryStaysLevelUnderEndlessUpdatesAndAllComesBack() {
         StoreModel model = new StoreModel(ROOMY_BYTES, 2000, 5);
         model.fillAll();
@@ -136,10 +151,12 @@ class StoreTest {
         }
     }
 
-    @Test
-    void lanesAreNeverWrongWhileTheWriterReusesMemoryUnderThem() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lanesAreNeverWrongWhileTheWriterReusesMemoryUnderThem(boolean hashing) throws Exception {
         record Published(Snapshot state, long frame) {}
         StoreModel model = new StoreModel(2 << 20, 300, 9);
+        model.hashing = hashing;
         model.fillAll();
         AtomicReference<Published> newest = new AtomicReference<>(new Published(Snapshot.EMPTY, 10));
         AtomicBoolean done = new AtomicBoolean();
@@ -153,6 +170,8 @@ class StoreTest {
                     while (!done.get()) {
                         Published at = newest.get();
                         byte[] key = StoreModel.key(draws.nextInt(3), draws.nextInt(300));
+                        cursor.expect(0, key, key.length);
+                        cursor.prefetch();
                         known.addAndGet(StoreModel.checkFind(cursor, key, at.state(), at.frame()) ? 1 : 0);
                         model.checkScan(cursor, draws, at.state(), at.frame());
                     }

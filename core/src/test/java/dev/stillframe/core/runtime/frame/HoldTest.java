@@ -86,7 +86,7 @@ class HoldTest {
         assertThat(word.doubtOf(1)).isEqualTo(10_000_000);
         Encoder out = new Encoder();
         word.write(out, 13_000_000);
-        assertThat(Word.read(new Decoder(out.toBytes()), 13_000_000)).isEqualTo(word);
+        assertThat(Word.read(new Decoder(out.toBytes()), 13_000_000, Word.NONE)).isEqualTo(word);
     }
 
     @Test

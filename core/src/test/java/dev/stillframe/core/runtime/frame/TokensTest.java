@@ -4,27 +4,42 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class TokensTest {
     private static final long FRAME = 1_900_000_000_005_000L;
 
-    private final Tokens tokens = new Tokens("the secret".getBytes(UTF_8));
+    private final Tokens tokens = new Tokens(() -> Secrets.of("the secret".getBytes(UTF_8)));
     private final String token = tokens.issue(FRAME);
 
     @Test
+    void aRetiredSecretVouchesOnlyForFramesBeforeItsEnd() throws Refusal {
+        byte[] old = "the secret".getBytes(UTF_8);
+        var secrets = new AtomicReference<>(Secrets.of(old));
+        var rotated = new Tokens(secrets::get);
+        secrets.set(new Secrets(old, new byte[32], List.of(), List.of(), List.of(new Secrets.Retired(old, FRAME))));
+
+        assertThat(rotated.frameOf(tokens.issue(FRAME))).isEqualTo(FRAME);
+        assertThatThrownBy(() -> rotated.frameOf(tokens.issue(FRAME + 1))).isInstanceOf(Refusal.class);
+        assertBad(rotated.issue(FRAME));
+    }
+
+    @Test
     void anyNodeOfTheClusterReadsItsFrameBack() throws Refusal {
-        assertThat(new Tokens("the secret".getBytes(UTF_8)).frameOf(token)).isEqualTo(FRAME);
+        assertThat(new Tokens(() -> Secrets.of("the secret".getBytes(UTF_8))).frameOf(token))
+                .isEqualTo(FRAME);
         assertThat(tokens.frameOf(null)).isZero();
     }
 
     @Test
     void anotherClustersIsRefused() {
-        assertBad(new Tokens("another secret".getBytes(UTF_8)).issue(FRAME));
+        assertBad(new Tokens(() -> Secrets.of("another secret".getBytes(UTF_8))).issue(FRAME));
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.runtime.host.StillHost;
 import org.junit.jupiter.api.Test;
 
-/** The host gives its thread no processor, so all time that counts as work is time spent waiting for a core. */
 class TimersTest {
     private final StillHost host = new StillHost();
     private final Timers timers = new Timers(host);

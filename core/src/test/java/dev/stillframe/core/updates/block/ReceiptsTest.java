@@ -10,9 +10,12 @@ import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.call.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReceiptsTest {
     private static final long SECOND = 1_000_000;
@@ -22,6 +25,7 @@ class ReceiptsTest {
     private final ReceiptIndex index = new ReceiptIndex();
     private Snapshot state = Snapshot.EMPTY;
     private Object branch = new Object();
+    private long salt = 1;
     private long height;
     private long certifiedHeight;
     private long keyBytes;
@@ -89,12 +93,15 @@ class ReceiptsTest {
         assertThat(replyTo(25)).isEqualTo(reply(25));
     }
 
-    @Test
-    void aLoginsKeyTakesUnderFortyBytesWithItsIndex() {
+    /** A salted key has longer hashes, and its shard key's. */
+    @ParameterizedTest
+    @CsvSource({"0, 40", "1, 48"})
+    void aLoginsKeyTakesFewBytesWithItsIndex(long salt, int bound) {
+        this.salt = salt;
         for (int block = 0; block < 40; block++) {
             commit(block * 1_200, 1_200);
         }
-        assertThat(keyBytes / 48_000).isLessThan(40);
+        assertThat(keyBytes / 48_000).isLessThan(bound);
     }
 
     /** A quarter of a second passes. */
@@ -104,7 +111,17 @@ class ReceiptsTest {
         var receipts = new Receipts(draft, height, height * SECOND / 4, keyBytes);
         for (int key = firstKey; key < firstKey + keys; key++) {
             var result = new Result.Value(reply(key).getBytes(UTF_8));
-            receipts.add(SHELF.shard(), identity(key), new Receipt(key, key, 0, height, height, null, result));
+            receipts.add(
+                    SHELF.shard(),
+                    identity(key),
+                    new Receipt(
+                            new Fingerprint("storefront", "login", salt, key, key),
+                            OptionalLong.of(1_000_000 + key),
+                            0,
+                            height,
+                            height,
+                            null,
+                            result));
         }
         receipts.sweep((height - 1) * SECOND / 4, 0, LIFE);
         receipts.storeGathered();
@@ -123,7 +140,7 @@ class ReceiptsTest {
     }
 
     private static Identity identity(int key) {
-        return new Identity.Key("key " + key, key, key);
+        return new Identity.Key("key " + key);
     }
 
     private static String reply(int key) {

@@ -40,10 +40,12 @@ public final class Documents {
 
     record Place(String folder, String name) {}
 
-    static final Table<Place, Document> DOCUMENTS = Table.of("documents", Place.class, Document.class);
+    static final Table<Place, Document> DOCUMENTS =
+            Table.of("documents", Place.class, Document.class).shardedBy("folder");
 
     /** Each document's place again, so that a listing reads no text. */
-    static final Table<Place, Boolean> NAMES = Table.of("names", Place.class, Boolean.class);
+    static final Table<Place, Boolean> NAMES =
+            Table.of("names", Place.class, Boolean.class).shardedBy("folder");
 
     private Documents() {}
 

@@ -47,8 +47,10 @@ public final class Folders {
 
     record Folder(Map<Principal, Role> grants) {}
 
-    static final Table<String, Folder> FOLDERS = Table.of("folders", String.class, Folder.class);
-    static final Table<Child, Boolean> CHILDREN = Table.of("children", Child.class, Boolean.class);
+    static final Table<String, Folder> FOLDERS =
+            Table.of("folders", String.class, Folder.class).shardedByKey();
+    static final Table<Child, Boolean> CHILDREN =
+            Table.of("children", Child.class, Boolean.class).shardedBy("parent");
 
     private Folders() {}
 

@@ -21,8 +21,10 @@ public final class People {
 
     record Edge(long user, long author) {}
 
-    static final Table<Long, String> NAMES = Table.of("names", Long.class, String.class);
-    static final Table<Edge, Boolean> FOLLOWS = Table.of("follows", Edge.class, Boolean.class);
+    static final Table<Long, String> NAMES =
+            Table.of("names", Long.class, String.class).shardedByKey();
+    static final Table<Edge, Boolean> FOLLOWS =
+            Table.of("follows", Edge.class, Boolean.class).shardedBy("user");
 
     private People() {}
 

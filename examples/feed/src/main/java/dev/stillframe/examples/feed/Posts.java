@@ -30,9 +30,12 @@ public final class Posts {
 
     public record Body(String text, int likes) {}
 
-    static final Table<Id, Instant> TIMES = Table.of("times", Id.class, Instant.class);
-    static final Table<Id, Body> BODIES = Table.of("bodies", Id.class, Body.class);
-    static final Table<Like, Boolean> LIKES = Table.of("likes", Like.class, Boolean.class);
+    static final Table<Id, Instant> TIMES =
+            Table.of("times", Id.class, Instant.class).shardedBy("author");
+    static final Table<Id, Body> BODIES =
+            Table.of("bodies", Id.class, Body.class).shardedBy("author");
+    static final Table<Like, Boolean> LIKES =
+            Table.of("likes", Like.class, Boolean.class).shardedBy("author");
 
     private Posts() {}
 

@@ -71,6 +71,11 @@ public final class Cell {
         cx.delete(VALUES, key.key());
     }
 
+    @Exposed
+    public static long id(Update cx) {
+        return cx.newId();
+    }
+
     /** Puts here, and passes the update on down the list. */
     @Exposed
     public static void relay(Update cx, Relay relay) {

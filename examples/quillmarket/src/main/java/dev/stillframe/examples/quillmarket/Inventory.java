@@ -10,7 +10,8 @@ import dev.stillframe.api.Update;
 /** Stock. A unit only moves between available and reserved, so their sum changes by restocking alone. */
 @Service(name = "inventory", shards = 5)
 public final class Inventory {
-    static final Table<Integer, Stock> STOCK = Table.of("stock", Integer.class, Stock.class);
+    static final Table<Integer, Stock> STOCK =
+            Table.of("stock", Integer.class, Stock.class).shardedByKey();
 
     private static final int LARGEST_RESTOCK = 1_000_000;
 

@@ -10,7 +10,8 @@ import dev.stillframe.api.Update;
 /** Prices, and what they come to for a given buyer. All money is in cents. */
 @Service(name = "pricing", shards = 5)
 public final class Pricing {
-    static final Table<Integer, Integer> PRICES = Table.of("prices", Integer.class, Integer.class);
+    static final Table<Integer, Integer> PRICES =
+            Table.of("prices", Integer.class, Integer.class).shardedByKey();
 
     private static final int HIGHEST_PRICE = 100_000_000;
 

@@ -10,8 +10,10 @@ import dev.stillframe.api.Update;
 /** Ratings of products and of sellers. */
 @Service(name = "reputation", shards = 3)
 public final class Reputation {
-    static final Table<Integer, Rating> PRODUCTS = Table.of("products", Integer.class, Rating.class);
-    static final Table<Integer, Rating> SELLERS = Table.of("sellers", Integer.class, Rating.class);
+    static final Table<Integer, Rating> PRODUCTS =
+            Table.of("products", Integer.class, Rating.class).shardedByKey();
+    static final Table<Integer, Rating> SELLERS =
+            Table.of("sellers", Integer.class, Rating.class).shardedByKey();
 
     /** {@code stars} is the sum over all reviews. */
     public record Rating(int reviews, int stars) {}

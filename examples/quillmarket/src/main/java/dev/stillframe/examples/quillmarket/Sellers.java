@@ -11,8 +11,10 @@ import java.util.List;
 /** Sellers' profiles, and the ids of their products. */
 @Service(name = "sellers", shards = 2)
 public final class Sellers {
-    static final Table<Integer, Seller> SELLERS = Table.of("sellers", Integer.class, Seller.class);
-    static final Table<Integer, ProductIds> PRODUCTS = Table.of("products", Integer.class, ProductIds.class);
+    static final Table<Integer, Seller> SELLERS =
+            Table.of("sellers", Integer.class, Seller.class).shardedByKey();
+    static final Table<Integer, ProductIds> PRODUCTS =
+            Table.of("products", Integer.class, ProductIds.class).shardedByKey();
 
     public record Seller(String name, int since) {}
 

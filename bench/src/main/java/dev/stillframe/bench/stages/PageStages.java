@@ -1,0 +1,182 @@
+package dev.stillframe.bench.stages;
+
+import com.sun.management.ThreadMXBean;
+import dev.stillframe.bench.market.Layout;
+import dev.stillframe.bench.market.Market;
+import dev.stillframe.bench.workload.Workload;
+import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.core.app.InvalidApplication;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.run.Arguments;
+import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.reads.chain.Chain;
+import dev.stillframe.core.reads.chain.Chains;
+import dev.stillframe.core.reads.chain.Extras;
+import dev.stillframe.core.reads.chain.Footprint;
+import dev.stillframe.core.reads.chain.GroupState;
+import dev.stillframe.core.reads.chain.Source;
+import dev.stillframe.core.reads.chain.Terms;
+import dev.stillframe.core.reads.chain.Trail;
+import dev.stillframe.core.reads.store.Store;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.frame.Tokens;
+import dev.stillframe.core.runtime.host.ServiceLog;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Counters;
+import dev.stillframe.core.sandbox.ServiceThread;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.stream.DoubleStream;
+
+/** Runs a workload's pages over a reader's store, from the argument's JSON to the answer's, and checks each answer. */
+public final class PageStages {
+    /** Enough that their rows come to many times the processor's caches. */
+    private static final int PAGES = 1 << 17;
+
+    private static final int GROUPS_PER_SPREAD = 12;
+    private static final int PAGES_PER_LOOK_AT_CLOCK = 64;
+    private static final long ROUND_NANOS = 250_000_000;
+    private static final int ROUNDS_PER_SECOND = 4;
+    private static final long MEMORY_BYTES = 1L << 30;
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    private final Store store;
+    private final List<CheckedPage> pages;
+    private final Counters counters = new Counters();
+    private final Chains chains;
+    private final Tokens tokens;
+    private long served;
+    private long calls;
+    private long jsonBytes;
+
+    private PageStages(FilledMarket filled, int groups, List<CheckedPage> pages) {
+        var settings =
+                new Settings(new Topology(groups, 1), 0, Limits.DEFAULTS, new byte[32], new byte[32], MEMORY_BYTES);
+        Source source = new StoreSource(filled.store.cursor(), new GroupState(1, filled.catalog));
+        this.store = filled.store;
+        this.pages = pages;
+        this.chains = new Chains(settings, source, new Footprint(MEMORY_BYTES), counters, () -> 0, ServiceLog.STANDARD);
+        this.tokens = new Tokens(settings::secrets);
+    }
+
+    /** Warms up, times and profiles, for so many seconds each. */
+    public static void run(Path quillmarket, Workload workload, int spread, int seconds, PrintWriter out)
+            throws IOException, InvalidApplication, InterruptedException {
+        Roofline roofline = Roofline.measure();
+        var market = new Market(workload.seed(), workload.data(), new Layout(GROUPS_PER_SPREAD * spread, spread));
+        List<CheckedPage> pages = CheckedPage.draw(market, workload.phases().getFirst(), PAGES);
+        var filled = new FilledMarket(Files.readAllBytes(quillmarket), market);
+        System.gc();
+        out.printf(
+                Locale.ROOT,
+                "%,d products in %,d MiB. A cycle takes %.2f ns here, and an overlapped miss %.1f ns.%n",
+                market.data().products(),
+                filled.store.usedBytes() >> 20,
+                roofline.cycleNanos(),
+                roofline.missNanos());
+        var lane = new FutureTask<>(() -> {
+            new PageStages(filled, market.layout().groups(), pages).report(roofline, seconds * ROUNDS_PER_SECOND, out);
+            return true;
+        });
+        new ServiceThread("lane", lane).start();
+        try {
+            lane.get();
+        } catch (ExecutionException e) {
+            throw new ClusterException("a page failed: " + e.getCause(), e);
+        }
+    }
+
+    private void report(Roofline roofline, int rounds, PrintWriter out) throws IOException {
+        time(1);
+        store.hashIndexes().buildAll();
+        out.printf(
+                Locale.ROOT,
+                "Hash indexes take %,d MiB more.%n",
+                store.hashIndexes().sizeBytes() >> 20);
+        time(rounds);
+        long warm = served;
+        long allocated = THREADS.getCurrentThreadAllocatedBytes();
+        double[] nanos = time(rounds);
+        allocated = (THREADS.getCurrentThreadAllocatedBytes() - allocated) / (served - warm);
+        double rows = perPage(counters.get(Counter.ROWS_READ));
+        out.printf(
+                Locale.ROOT,
+                "A page makes %.0f calls, reads %.0f rows and ranges (%.0f sought ahead), writes %,.0f bytes and allocates %,d.%n",
+                perPage(calls),
+                rows,
+                perPage(counters.get(Counter.ROWS_READIED)),
+                perPage(jsonBytes),
+                allocated);
+        out.printf(
+                Locale.ROOT,
+                "Its quickest round took %.2f us a page, and its slowest %.2f.%n",
+                nanos[0] / 1e3,
+                nanos[rounds - 1] / 1e3);
+        List<Stage> stages = stages(roofline, perPage(calls), rows, perPage(jsonBytes));
+        Stage.print("A PAGE", stages, Stage.shares(stages, () -> time(rounds)), nanos[rounds / 2], out);
+    }
+
+    /** A row lies on two lines of memory. The cycles are estimates of the least work, which journal/engine.md explains. */
+    private static List<Stage> stages(Roofline roofline, double calls, double rows, double jsonBytes) {
+        double cycle = roofline.cycleNanos();
+        return List.of(
+                new Stage("This command's check of the answer", "CheckedPage\\.", 0),
+                new Stage("JSON in", "Arguments\\.bind", 300 * cycle),
+                new Stage("JSON out", "Chain\\.toJson", jsonBytes / 2 * cycle),
+                new Stage(
+                        "Waiting for rows sought ahead", "Cursor\\.(expect|prefetch)", 2 * rows * roofline.missNanos()),
+                new Stage("Lookups and scans", "reads\\.store\\.", 20 * rows * cycle),
+                new Stage("Planning what to seek", "reads\\.prefetch\\.", 10 * rows * cycle),
+                new Stage("Checks between services", "Codec\\.(admit|passesAsItIs|isolate)", 4 * calls * cycle),
+                new Stage("Keys, and decoding rows", "core\\.codec\\.|run\\.Tables\\.", 35 * rows * cycle),
+                new Stage("Calls, metering, the application", "", 45 * calls * cycle));
+    }
+
+    private double perPage(long total) {
+        return (double) total / served;
+    }
+
+    /** This thread's processor time for a page in each round, least first. */
+    private double[] time(int rounds) {
+        return DoubleStream.generate(this::round).limit(rounds).sorted().toArray();
+    }
+
+    private double round() {
+        long first = served;
+        long began = THREADS.getCurrentThreadCpuTime();
+        for (long end = System.nanoTime() + ROUND_NANOS; System.nanoTime() < end; ) {
+            for (int i = 0; i < PAGES_PER_LOOK_AT_CLOCK; i++) {
+                serve(pages.get((int) (served++ % PAGES)));
+            }
+        }
+        return (double) (THREADS.getCurrentThreadCpuTime() - began) / (served - first);
+    }
+
+    private void serve(CheckedPage page) {
+        var terms = new Terms(FilledMarket.FRAME, Long.MAX_VALUE, Trail.outside(""), Budget.of(Limits.DEFAULTS));
+        Chain chain = chains.start(
+                terms, Extras.NONE, catalog -> Arguments.bind(page.request(), catalog, Limits.DEFAULTS, 0), () -> {});
+        try {
+            if (chain.advance() != Chain.Progress.ENDED || chain.failure() != null) {
+                throw new ClusterException("it has no result: " + chain.failure());
+            }
+            byte[] json = chain.toJson(out -> tokens.writeJson(chain.heights(), FilledMarket.FRAME, out));
+            page.check(json, chain.subReads());
+            calls += chain.subReads();
+            jsonBytes += json.length;
+        } catch (Refusal e) {
+            throw new ClusterException("its answer was refused: " + e.getMessage(), e);
+        } finally {
+            chain.close();
+        }
+    }
+}

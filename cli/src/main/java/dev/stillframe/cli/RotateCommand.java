@@ -1,0 +1,58 @@
+package dev.stillframe.cli;
+
+import dev.stillframe.cluster.ClientKeys;
+import dev.stillframe.cluster.Rotation;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "rotate",
+        description = "Replaces keys, certificates or the authority, while the cluster runs.",
+        footer = "If it is interrupted, run it again.")
+final class RotateCommand {
+    @Command(name = "key", description = "Prints a second key with the same name and rights. Both work.")
+    void key(
+            @Parameters(paramLabel = "NAME", description = "The key's name.") String name,
+            @Option(names = "--finish", description = "End the old key, once no client uses it.") boolean finish,
+            @Mixin ClusterOption cluster) {
+        if (finish) {
+            ClientKeys.finishRotation(cluster.open(), name);
+        } else {
+            System.out.println(ClientKeys.rotate(cluster.open(), name));
+        }
+        System.err.println(KeyCommand.NEXT_STEP);
+    }
+
+    @Command(name = "certificates", description = "Gives each node a new TLS key, from the same authority.")
+    void certificates(@Mixin ClusterOption cluster, @Mixin WaitOption wait) {
+        new Rotation(cluster.open(), wait.watch()).certificates();
+        System.out.println("Every node has a new certificate, and refuses the old ones."
+                + " For clients to refuse them too, run `stillframe rotate authority`.");
+    }
+
+    @Command(name = "authority", description = "Adds a new authority to ca.pem.")
+    void authority(
+            @Option(names = "--finish", description = "Change to it, once every client has that ca.pem.")
+                    boolean finish,
+            @Mixin ClusterOption cluster,
+            @Mixin WaitOption wait) {
+        var rotation = new Rotation(cluster.open(), wait.watch());
+        if (finish) {
+            rotation.finishAuthority();
+            System.out.println(
+                    "Nodes trust only the new authority. Give ca.pem to every client again, so that they do too.");
+        } else {
+            rotation.beginAuthority();
+            System.out.println("ca.pem now holds both authorities. Give it to every client, and then run"
+                    + " `stillframe rotate authority --finish`.");
+        }
+    }
+
+    @Command(name = "cluster-key", description = "Replaces cluster.key. Clients keep their tokens.")
+    void clusterKey(@Mixin ClusterOption cluster, @Mixin WaitOption wait) {
+        new Rotation(cluster.open(), wait.watch()).clusterKey();
+        System.out.println("Every node has the new cluster.key, and refuses the old one.");
+    }
+}

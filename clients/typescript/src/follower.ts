@@ -1,0 +1,116 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { CallError } from "./error.js";
+import type { Answered, Token } from "./transport.js";
+
+const PAUSE_MS = 100;
+
+/** A token, and after it the next page while there is one. */
+const POSITION = /^[\w-]+(\.[\w-]+)?$/;
+
+/** A page's frame may leave the window while a node is slow, and that need not cost the pages before it. */
+const TRIES_OF_A_PAGE = 2;
+
+/**
+ * A row of a followed table, as it now is. It may repeat what the copy has. `shard` tells rows apart only in a table
+ * that each shard keeps for itself.
+ */
+export type Change<K, V> = { readonly shard: string; readonly key: K } & (
+  | { readonly value: V; readonly deleted?: undefined }
+  | { readonly deleted: true }
+);
+
+/** One step of a follower. Apply it, and store its position, in one transaction. */
+export interface Batch<K, V> {
+  /** Whether to empty the copy first, as in the very first batch. */
+  readonly beginsAgain: boolean;
+  /** To apply in this order. */
+  readonly changes: readonly Change<K, V>[];
+  /** Whether the copy is then the whole table at the token's frame. It is not while pages are still to come. */
+  readonly exact: boolean;
+  /** Whether the next batch is at hand. */
+  readonly more: boolean;
+  readonly token: Token;
+  /** Where a later follower goes on from. */
+  readonly position: string;
+}
+
+/**
+ * Gives the batches that keep a copy of one table: its rows, then its changes, and its rows again whenever the cluster
+ * cannot give the changes. Await each batch before asking for the next.
+ *
+ * It follows the changes between pages, and reads each page at the frame that those have reached. So no token grows old,
+ * however large the table is.
+ */
+export class Follower<K, V> {
+  readonly #get: (rest: string) => Promise<Answered>;
+  #position: string | undefined;
+  #idle = false;
+
+  /** @param get takes what follows the table's path in a URL */
+  constructor(get: (rest: string) => Promise<Answered>, position: string | undefined) {
+    if (position !== undefined && !POSITION.test(position)) {
+      throw new RangeError(`this is not the position of a batch: ${position}`);
+    }
+    this.#get = get;
+    this.#position = position;
+  }
+
+  /**
+   * The next batch. Once the copy is up to date, this waits a tenth of a second first, and the batch may be empty. It
+   * rejects with a `CallError` if the cluster has not answered in 10 s, or the table is not deployed. Nothing is lost,
+   * and it may be called again.
+   */
+  async next(): Promise<Batch<K, V>> {
+    if (this.#idle) {
+      await sleep(PAUSE_MS);
+    }
+    const resumed = this.#position === undefined ? undefined : await this.#goOn(this.#position);
+    const batch = resumed ?? withPage<K, V>(true, [], await this.#get("rows"));
+    this.#position = batch.position;
+    this.#idle = !batch.more;
+    return batch;
+  }
+
+  async *[Symbol.asyncIterator](): AsyncGenerator<Batch<K, V>, never> {
+    for (;;) {
+      yield await this.next();
+    }
+  }
+
+  /** Undefined if it has to begin again. */
+  async #goOn(from: string): Promise<Batch<K, V> | undefined> {
+    const [token, page] = from.split(".");
+    for (let tries = page === undefined ? 1 : TRIES_OF_A_PAGE; tries > 0; tries--) {
+      try {
+        const changed = await this.#get(`changes?token=${token}`);
+        const changes = changed.body.changes as Change<K, V>[];
+        const more = changed.body.more === true;
+        return page === undefined || more
+          ? batchOf(false, changes, more, changed.token, page)
+          : withPage(false, changes, await this.#get(`rows?token=${changed.token.text}&page=${page}`));
+      } catch (error) {
+        if (!(error instanceof CallError && error.code === "bad_token")) {
+          throw error;
+        }
+        await sleep(PAUSE_MS);
+      }
+    }
+    return undefined;
+  }
+}
+
+function withPage<K, V>(first: boolean, before: Change<K, V>[], { body, token }: Answered): Batch<K, V> {
+  const next = body.next ?? undefined;
+  return batchOf(first, before.concat(body.rows as Change<K, V>[]), next !== undefined, token, next);
+}
+
+function batchOf<K, V>(
+  beginsAgain: boolean,
+  changes: Change<K, V>[],
+  more: boolean,
+  token: Token,
+  page: string | undefined,
+): Batch<K, V> {
+  const position = page === undefined ? token.text : `${token.text}.${page}`;
+  return { beginsAgain, changes, exact: page === undefined, more, token, position };
+}

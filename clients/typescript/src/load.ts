@@ -1,0 +1,94 @@
+// Sends rows to their shards, a batch at a time. Only a node knows the type of their shard key, so a batch goes to the
+// whole service first, whose refusal names each row's shard.
+import { setTimeout as sleep } from "node:timers/promises";
+import { CallError } from "./error.js";
+import { stringify } from "./json.js";
+
+const BATCH_ROWS = 2_000;
+const BATCH_BYTES = 512 * 1024;
+const SHARDS_AT_ONCE = 16;
+const MOST_TRIES = 5;
+const PAUSE_MS = 100;
+const SHARDS = /the shards of its rows are \[([\d,]*)]$/;
+
+/** Calls the method of a service or shard, with an argument that is JSON already. */
+type Update = (target: string, json: string) => Promise<unknown>;
+
+export class BulkLoad {
+  constructor(
+    private readonly service: string,
+    private readonly update: Update,
+  ) {}
+
+  async run(rows: Iterable<unknown> | AsyncIterable<unknown>): Promise<number> {
+    let count = 0;
+    let bytes = 0;
+    let batch: string[] = [];
+    for await (const row of rows) {
+      const json = stringify(row);
+      const size = Buffer.byteLength(json);
+      if (batch.length === BATCH_ROWS || (batch.length > 0 && bytes + size > BATCH_BYTES)) {
+        await this.#send(batch, 1);
+        batch = [];
+        bytes = 0;
+      }
+      batch.push(json);
+      bytes += size;
+      count++;
+    }
+    if (batch.length > 0) {
+      await this.#send(batch, 1);
+    }
+    return count;
+  }
+
+  async #send(batch: string[], tries: number): Promise<void> {
+    const parts = [...(await this.#split(batch))];
+    const sender = async () => {
+      for (let part = parts.pop(); part; part = parts.pop()) {
+        await this.#sendTo(...part, tries);
+      }
+    };
+    for (const ended of await Promise.allSettled(Array.from({ length: SHARDS_AT_ONCE }, sender))) {
+      if (ended.status === "rejected") {
+        throw ended.reason;
+      }
+    }
+  }
+
+  /** Empty if the service has one shard, and so has taken the batch. */
+  async #split(batch: string[]): Promise<Map<string, string[]>> {
+    const parts = new Map<string, string[]>();
+    try {
+      await this.update(this.service, `[${batch}]`);
+    } catch (error) {
+      const shards = hasCode(error, "bad_request", "outcome_unknown") && SHARDS.exec(error.reason)?.[1];
+      if (!shards) {
+        throw error;
+      }
+      for (const [index, shard] of shards.split(",").entries()) {
+        const rows = parts.get(shard) ?? [];
+        rows.push(batch[index] as string);
+        parts.set(shard, rows);
+      }
+    }
+    return parts;
+  }
+
+  /** After a resharding the shard is gone, or refuses the rows. Either way nothing has changed, so they are sorted anew. */
+  async #sendTo(shard: string, rows: string[], tries: number): Promise<void> {
+    try {
+      await this.update(`${this.service}-${shard}`, `[${rows}]`);
+    } catch (error) {
+      if (tries === MOST_TRIES || !hasCode(error, "not_found", "service_error")) {
+        throw error;
+      }
+      await sleep(PAUSE_MS * tries);
+      await this.#send(rows, tries + 1);
+    }
+  }
+}
+
+function hasCode(error: unknown, ...codes: CallError["code"][]): error is CallError {
+  return error instanceof CallError && codes.includes(error.code);
+}

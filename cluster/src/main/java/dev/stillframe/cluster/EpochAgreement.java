@@ -1,0 +1,54 @@
+package dev.stillframe.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.ledger.EpochRegister;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A command's side of the {@link EpochRegister}, for the epoch after its folder's. */
+record EpochAgreement(ClusterFolder folder, AdminClient admin, Watch watch) {
+    /** Lets a command that was killed before it heard the answer know its own change again. */
+    private static final String LAST_PROPOSAL = ".change.proposed";
+
+    /** The latest change that was agreed, which may be one that the folder has already. */
+    ProposedEpoch latest() {
+        return exchange(ProposedEpoch.NONE);
+    }
+
+    /** Returns the latest change that was agreed: this one, unless another came first. */
+    ProposedEpoch propose(ProposedEpoch change) {
+        PrivateFile.write(lastProposal(), change.text());
+        try {
+            DataFolder.sync(folder.path());
+        } catch (IOException e) {
+            throw ClusterException.of("cannot write " + lastProposal(), e);
+        }
+        return exchange(change);
+    }
+
+    boolean wasProposedHere(ProposedEpoch change) {
+        return Files.exists(lastProposal()) && PrivateFile.read(lastProposal()).equals(change.text());
+    }
+
+    private ProposedEpoch exchange(ProposedEpoch change) {
+        int group = EpochRegister.groupOf(folder.config().topology());
+        List<JsonNode> answers = new ArrayList<>();
+        watch.await("a majority of the group that agrees on changes", () -> {
+            admin.leader(group)
+                    .ifPresent(leader -> AdminClient.succeeds(() -> answers.add(admin.tellLeader(
+                            leader.node(), group, "/v1/admin/epoch?epoch=" + change.epoch(), change.text()))));
+            return answers.isEmpty() ? List.of(Topology.groupName(group)) : List.of();
+        });
+        return new ProposedEpoch(
+                answers.getFirst().path("epoch").asLong(),
+                answers.getFirst().path("change").asText());
+    }
+
+    private Path lastProposal() {
+        return folder.path().resolve(LAST_PROPOSAL);
+    }
+}

@@ -1,0 +1,214 @@
+package dev.stillframe.cluster;
+
+import dev.stillframe.core.base.cluster.Secrets;
+import dev.stillframe.core.base.cluster.Version;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Replaces what nodes trust, in steps: all accept the new, all use it, and all refuse the old. A step changes the nodes'
+ * folders, and the next waits until every node says that it has read them, so any two nodes can always make a link. The
+ * files alone say how far it has come, and running it again goes on from there.
+ */
+public final class Rotation {
+    private static final String NEXT_AUTHORITY = "ca.key.next";
+    private static final int MOST_RETIRED = 16;
+
+    /** Covers the difference between nodes' clocks, and frames that run ahead of them. */
+    private static final long FRAME_MARGIN_MICROS = 2_000_000;
+
+    private interface Work {
+        void run() throws IOException, GeneralSecurityException;
+    }
+
+    private interface Change {
+        void apply(NodeFolder node) throws IOException, GeneralSecurityException;
+    }
+
+    private final ClusterFolder folder;
+    private final Watch watch;
+    private final Path nextAuthority;
+
+    public Rotation(ClusterFolder folder, Watch watch) {
+        requireVersion(folder);
+        this.folder = folder;
+        this.watch = watch;
+        this.nextAuthority = folder.path().resolve(NEXT_AUTHORITY);
+    }
+
+    static void requireVersion(ClusterFolder folder) {
+        if (folder.config().topology().version() < Version.THIRD) {
+            throw new ClusterException("the release before cannot read rotated keys. Run `stillframe upgrade` first");
+        }
+    }
+
+    public void clusterKey() {
+        alone(() -> {
+            Secrets now = folder.anyNode().secrets();
+            List<Secrets.Retired> retired = now.retired();
+            if (now.previous().isEmpty()) {
+                byte[] next = now.next().isEmpty() ? Keys.newKey() : now.next().getFirst();
+                spread(
+                        "accept the new key",
+                        new Secrets(now.founding(), now.current(), List.of(next), List.of(), retired));
+                now = new Secrets(now.founding(), next, List.of(), List.of(now.current()), retired);
+            }
+            spread("use the new key", now);
+            long clockMicros =
+                    status().stream().mapToLong(NodeStatus::clockMicros).max().orElseThrow();
+            var ended = new Secrets.Retired(now.previous().getFirst(), clockMicros + FRAME_MARGIN_MICROS);
+            retired = Stream.concat(Stream.of(ended), retired.stream())
+                    .limit(MOST_RETIRED)
+                    .toList();
+            spread("refuse the old key", new Secrets(now.founding(), now.current(), List.of(), List.of(), retired));
+        });
+    }
+
+    public void certificates() {
+        requireTls();
+        alone(() -> {
+            if (Files.exists(nextAuthority)) {
+                throw new ClusterException(
+                        "the authority is being replaced. Run `stillframe rotate authority --finish`");
+            }
+            refuseOlderThan(reissue(Authority.of(folder.path())), PrivateFile.read(folder.authorityCertificate()));
+        });
+    }
+
+    /** Clients must have the new {@code ca.pem} before {@link #finishAuthority}. The old authority's key is not needed. */
+    public void beginAuthority() {
+        requireTls();
+        alone(() -> {
+            if (!Files.exists(nextAuthority)) {
+                new Authority().saveWhole(nextAuthority);
+            }
+            trustAlso(new Authority(nextAuthority, nextAuthority));
+        });
+    }
+
+    public void finishAuthority() {
+        requireTls();
+        alone(() -> {
+            if (!Files.exists(nextAuthority)) {
+                throw new ClusterException("there is no new authority. Begin with `stillframe rotate authority`");
+            }
+            var next = new Authority(nextAuthority, nextAuthority);
+            trustAlso(next);
+            next.saveWhole(folder.path().resolve(ClusterFolder.AUTHORITY_KEY));
+            int edition = reissue(next);
+            publish(next.certificate());
+            refuseOlderThan(edition, next.certificate());
+            Files.delete(nextAuthority);
+        });
+    }
+
+    private void trustAlso(Authority next) throws IOException, GeneralSecurityException {
+        String known = PrivateFile.read(folder.authorityCertificate());
+        String both = known.contains(next.certificate()) ? known : known + "\n" + next.certificate();
+        publish(both);
+        step("accept the new authority", node -> PrivateFile.write(node.authorityCertificate(), both));
+    }
+
+    /** Changes the clients' {@code ca.pem}, which is no secret. */
+    private void publish(String authorities) throws IOException {
+        var permissions = Files.getPosixFilePermissions(folder.authorityCertificate());
+        PrivateFile.write(folder.authorityCertificate(), authorities);
+        Files.setPosixFilePermissions(folder.authorityCertificate(), permissions);
+    }
+
+    private int reissue(Authority authority) throws IOException, GeneralSecurityException {
+        int edition = Edition.of(PemFile.certificate(folder.anyNode().tlsCertificate())) + 1;
+        step("use its new certificate", node -> authority.issue(node, edition));
+        return edition;
+    }
+
+    private void refuseOlderThan(int edition, String authorities) throws IOException, GeneralSecurityException {
+        step("refuse the old certificates", node -> {
+            PrivateFile.write(node.authorityCertificate(), authorities);
+            PrivateFile.write(node.path().resolve(NodeFolder.OLDEST_EDITION), Integer.toString(edition));
+        });
+    }
+
+    private void spread(String aim, Secrets secrets) throws IOException, GeneralSecurityException {
+        step(aim, node -> SecretsFile.write(node.path().resolve(NodeFolder.CLUSTER_SECRET), secrets));
+    }
+
+    /** The first folder changes first, so it is the one that says how far a rotation has come. */
+    private void step(String aim, Change change) throws IOException, GeneralSecurityException {
+        for (NodeFolder node : nodes()) {
+            change.apply(node);
+            DataFolder.sync(node.path());
+        }
+        DataFolder.sync(folder.path());
+        watch.progress().accept("Every node is to " + aim + ". Copy the nodes' folders to any other hosts now.");
+        try (var admin = new AdminClient(folder)) {
+            watch.await(
+                    "every node to " + aim,
+                    () -> admin.status().stream()
+                            .map(this::requireSameNodes)
+                            .filter(status -> !status.hasTaken(
+                                    folder.node(status.member().node()).keysFingerprint()))
+                            .map(status -> status.member().id())
+                            .toList());
+        }
+    }
+
+    private void alone(Work work) {
+        for (NodeFolder node : nodes()) {
+            if (!Files.exists(node.path().resolve(NodeFolder.CLUSTER_SECRET))) {
+                throw new ClusterException("a rotation needs every node's folder: copy "
+                        + node.member().id() + " into " + folder.path() + ", without its data");
+            }
+        }
+        try (FileChannel turn = FileChannel.open(
+                folder.path().resolve(".rotate.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (turn.tryLock() == null) {
+                throw new ClusterException("another rotation is running");
+            }
+            status();
+            work.run();
+        } catch (IOException | GeneralSecurityException e) {
+            throw ClusterException.of("cannot rotate", e);
+        }
+    }
+
+    /** A node that missed a step would be locked out, so all must be known here, and up. */
+    private List<NodeStatus> status() {
+        try (var admin = new AdminClient(folder)) {
+            List<NodeStatus> all = admin.status();
+            for (NodeStatus node : all) {
+                if (node.isDown()) {
+                    throw new ClusterException("a rotation needs every node, and "
+                            + node.member().id() + " is down. Start it or `stillframe replace` it, and run this again");
+                }
+                requireSameNodes(node);
+            }
+            return all;
+        }
+    }
+
+    private NodeStatus requireSameNodes(NodeStatus node) {
+        if (node.epoch() > folder.config().topology().epoch()) {
+            throw new ClusterException("the cluster's nodes have changed. Run this again with the latest cluster.toml");
+        }
+        return node;
+    }
+
+    private List<NodeFolder> nodes() {
+        return folder.config().members().stream()
+                .map(member -> folder.node(member.node()))
+                .toList();
+    }
+
+    private void requireTls() {
+        if (!folder.config().tls()) {
+            throw new ClusterException("this cluster has no TLS, and so no certificates");
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package dev.stillframe.core.across.message;
+
+import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counts of messages of shards that have been merged away. The other end of each channel goes on counting from there
+ * if a split brings the name back. So they are kept as rows of the heir, which move with it, and such a split begins in
+ * the heir's group.
+ */
+public final class MergedQueues {
+    /** One end's row about a channel. {@code heir} is the shard that keeps it, if its own is gone. */
+    private record Count(
+            boolean sends,
+            Channel channel,
+            byte[] value,
+            @Nullable String heir) {
+        String shard() {
+            return sends ? channel.from() : channel.to();
+        }
+
+        byte[] key() {
+            return heir == null
+                    ? channel.key(sends ? StateKeys.Space.CHANNELS : StateKeys.Space.RECEIVED)
+                    : channel.write(StateKeys.Space.MERGED_QUEUES
+                                    .key()
+                                    .string(heir)
+                                    .bool(sends))
+                            .toBytes();
+        }
+    }
+
+    private MergedQueues() {}
+
+    /** The number of one of a service's shards, or -1 if the name is no such. */
+    public static int indexOf(String service, String shard) {
+        String index = shard.startsWith(service + "-") ? shard.substring(service.length() + 1) : "";
+        return index.matches("\\d{1,9}") ? Integer.parseInt(index) : -1;
+    }
+
+    /** The shard into which one has been merged, or else that one. */
+    public static String heirOf(Homes homes, Predicate<String> isShard, String shard) {
+        String service = shard.substring(0, Math.max(0, shard.lastIndexOf('-')));
+        Homes.Count count = homes.resharded().get(service);
+        int index = count == null || isShard.test(shard) ? -1 : indexOf(service, shard);
+        return count == null || index < 0 ? shard : Shard.nameOf(service, index % count.shards());
+    }
+
+    public static boolean isMergedAway(Catalog catalog, String shard) {
+        return !catalog.homes().resharded().isEmpty()
+                && !heirOf(catalog.homes(), catalog::isShard, shard).equals(shard);
+    }
+
+    /** Follows a resharding, in the block that decides it. Every message to or from the service has been handled. */
+    public static void settle(WritableRows state, String service, int before, int after) {
+        Predicate<String> covered = shard -> indexOf(service, shard) >= 0 && indexOf(service, shard) < before;
+        // No acknowledgement will come from a shard that is gone.
+        sent(state).forEach((channel, backlog) -> {
+            if (backlog.count() > 0 && (covered.test(channel.from()) || covered.test(channel.to()))) {
+                channel.prune(state, backlog.sent());
+            }
+        });
+        for (Count count : counts(state).toList()) {
+            int index = indexOf(service, count.shard());
+            String heir = index < after ? null : Shard.nameOf(service, index % after);
+            if (covered.test(Objects.requireNonNullElse(count.heir(), count.shard()))
+                    && !Objects.equals(heir, count.heir())) {
+                state.delete(count.key());
+                state.put(new Count(count.sends(), count.channel(), count.value(), heir).key(), count.value());
+            }
+        }
+    }
+
+    /** What this group's shards have ever sent on each channel, those that are gone included. */
+    public static Map<Channel, Channel.Backlog> sent(Rows state) {
+        return byChannel(state, true, Channel.Backlog::read);
+    }
+
+    /** How many messages this group's shards have ever handled from each channel, those that are gone included. */
+    public static Map<Channel, Long> received(Rows state) {
+        return byChannel(state, false, row -> new Decoder(row).varint());
+    }
+
+    private static <T> Map<Channel, T> byChannel(Rows state, boolean sends, Function<byte[], T> read) {
+        Map<Channel, T> all = new LinkedHashMap<>();
+        counts(state)
+                .filter(count -> count.sends() == sends)
+                .forEach(count -> all.put(count.channel(), read.apply(count.value())));
+        return all;
+    }
+
+    private static Stream<Count> counts(Rows state) {
+        return Stream.of(StateKeys.Space.CHANNELS, StateKeys.Space.RECEIVED, StateKeys.Space.MERGED_QUEUES)
+                .flatMap(space -> StateKeys.under(state, space.key().toBytes(), Integer.MAX_VALUE).stream()
+                        .map(row -> read(space, row)))
+                .filter(count -> !Move.isPartial(state, Objects.requireNonNullElse(count.heir(), count.shard())));
+    }
+
+    private static Count read(StateKeys.Space space, Entry row) {
+        Decoder key = new Decoder(row.key());
+        key.skip(space.key().size());
+        String heir = space == StateKeys.Space.MERGED_QUEUES ? key.string() : null;
+        boolean sends = heir == null ? space == StateKeys.Space.CHANNELS : key.bool();
+        return new Count(sends, Channel.read(key), row.value(), heir);
+    }
+}

@@ -1,0 +1,43 @@
+package dev.stillframe.core.across.reshard;
+
+import dev.stillframe.core.across.move.Steps;
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Entry;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Once a resharding is done or undone, takes each idempotency key that it copied out of the shard that has no use for it. */
+final class KeyThinning {
+    private static final int PAGE_ROWS = 256;
+
+    private KeyThinning() {}
+
+    /** Goes through about {@code mostBytes} of rows from a key on. Returns the key to go on from, or null at the end. */
+    static byte @Nullable [] step(Steps.Edit edit, Plan plan, ServiceType service, byte[] from, long mostBytes) {
+        int count = Homes.of(edit.state()).countOf(service).shards();
+        long leftBytes = mostBytes;
+        for (String shard : StateKeys.firstNames(edit.state(), StateKeys.Space.KEYED_BUNDLES)) {
+            byte[] prefix = StateKeys.Space.KEYED_BUNDLES.key().string(shard).toBytes();
+            byte[] next = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
+            byte[] end = StateKeys.after(prefix);
+            while (plan.covers(shard) && Arrays.compareUnsigned(next, end) < 0) {
+                if (leftBytes <= 0) {
+                    return next;
+                }
+                List<Entry> rows = edit.state().scan(next, end, PAGE_ROWS, leftBytes, false);
+                rows.forEach(row -> edit.thinReceipts(
+                        row,
+                        hash -> Shard.nameOf(service.name(), service.shardOf(hash, count))
+                                .equals(shard)));
+                leftBytes -= Range.bytesOf(rows);
+                next = rows.isEmpty() ? end : Range.of(rows.getLast().key()).to();
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,218 @@
+package dev.stillframe.core.codec;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries the fields that only other versions know through one run of an update. A record that was read keeps its own,
+ * wherever it is put or sent. One that was made anew takes those of the record whose place it takes.
+ */
+public final class UnknownFields {
+    /**
+     * A value with the unknown fields that belong to it.
+     *
+     * @param doubtful the tags of those that it lacks, since their list's items could not be told apart
+     */
+    public record Restored(byte[] bytes, Set<Integer> doubtful) {}
+
+    private record Read(Codec codec, Object value, byte[] bytes, boolean row) {}
+
+    /** A part of a value, and its bytes. */
+    private record Held(Codec codec, Object value, StoredValue stored) {}
+
+    /** Kept as they are until a write needs them. The run's limit on allocation bounds them. */
+    private final List<Read> reads = new ArrayList<>();
+
+    private final IdentityHashMap<Object, StoredValue> origins = new IdentityHashMap<>(1);
+    private int scanned;
+    private int indexed;
+    private boolean met;
+
+    /** Whether a type has anywhere for them to be. */
+    public static boolean canBeIn(Codec codec) {
+        return StoredValue.mayHoldRecords(codec);
+    }
+
+    /** Notes a row that the run has read. */
+    public void noteRow(Codec codec, @Nullable Object value, byte[] bytes) {
+        note(codec, value, bytes, true);
+    }
+
+    /** Notes what the run was sent. Its sender may not have known a field, so lacking one says nothing. */
+    public void noteMessage(Codec codec, @Nullable Object value, byte[] bytes) {
+        note(codec, value, bytes, false);
+    }
+
+    /**
+     * @param bytes the value as its codec wrote it
+     * @param replaced the stored value whose place it takes, if any
+     */
+    public Restored restore(Codec codec, @Nullable Object value, byte[] bytes, byte @Nullable [] replaced) {
+        for (; !met && scanned < reads.size(); scanned++) {
+            met = holdsUnknown(reads.get(scanned).codec(), reads.get(scanned).bytes());
+        }
+        StoredValue before = replaced == null ? null : withUnknown(codec, replaced);
+        if (value == null || (!met && before == null)) {
+            return new Restored(bytes, Set.of());
+        }
+        for (; indexed < reads.size(); indexed++) {
+            index(reads.get(indexed));
+        }
+        var held = new Held(codec, value, StoredValue.of(codec, bytes));
+        Set<Integer> doubtful = new TreeSet<>();
+        restoreOwn(held);
+        inherit(held, before, doubtful);
+        return new Restored(held.stored().toBytes(true), doubtful);
+    }
+
+    private void note(Codec codec, @Nullable Object value, byte[] bytes, boolean row) {
+        if (value != null && canBeIn(codec)) {
+            reads.add(new Read(codec, value, bytes, row));
+        }
+    }
+
+    /** A row that cannot be read may still be overwritten. */
+    private static boolean holdsUnknown(Codec codec, byte[] bytes) {
+        try {
+            return StoredValue.holdsUnknown(codec, new Decoder(bytes), 0);
+        } catch (MalformedException | BadValueException unreadable) {
+            return false;
+        }
+    }
+
+    /** Null unless it can be read, and has unknown fields. */
+    static @Nullable StoredValue withUnknown(Codec codec, byte[] bytes) {
+        try {
+            return holdsUnknown(codec, bytes) ? StoredValue.of(codec, bytes) : null;
+        } catch (MalformedException | BadValueException unreadable) {
+            return null;
+        }
+    }
+
+    private void index(Read read) {
+        if (!read.row() && !holdsUnknown(read.codec(), read.bytes())) {
+            return;
+        }
+        var held = new Held(read.codec(), read.value(), StoredValue.of(read.codec(), read.bytes()));
+        byte[] again = read.codec().toBytes(read.value());
+        if (Arrays.equals(again, held.stored().toBytes(false))) {
+            index(held);
+        } else if (held.stored().record != null) {
+            // A constructor has changed something, so the parts may no longer lie where their bytes do.
+            origins.put(read.value(), held.stored());
+        }
+    }
+
+    private void index(Held held) {
+        if (held.stored().record != null) {
+            origins.put(held.value(), held.stored());
+        }
+        partsOf(held).values().forEach(this::index);
+    }
+
+    /** Gives each record that was read what it had then. */
+    private void restoreOwn(Held held) {
+        StoredValue origin = origins.get(held.value());
+        partsOf(held).values().forEach(this::restoreOwn);
+        if (origin != null && origin.record == held.stored().record) {
+            held.stored().unknown.putAll(origin.unknown);
+        }
+    }
+
+    /** Gives each record that was made anew what the one in its place had. */
+    private void inherit(Held held, @Nullable StoredValue replaced, Set<Integer> doubtful) {
+        StoredValue stored = held.stored();
+        StoredValue before = origins.getOrDefault(held.value(), replaced);
+        before = before != null && before.record == stored.record ? before : null;
+        Map<Integer, Held> parts = partsOf(held);
+        Map<Integer, StoredValue> sources = Map.of();
+        if (before != null) {
+            stored.unknown.putAll(before.unknown);
+            sources = switch (held.codec()) {
+                case MapCodec _ -> byKey(before, stored);
+                case ListCodec _ -> byItem(before, stored, parts, doubtful);
+                default -> before.parts;
+            };
+        }
+        for (Map.Entry<Integer, Held> part : parts.entrySet()) {
+            inherit(part.getValue(), sources.get(part.getKey()), doubtful);
+        }
+    }
+
+    private static Map<Integer, StoredValue> byKey(StoredValue before, StoredValue after) {
+        Map<ByteBuffer, StoredValue> old = new HashMap<>();
+        List<ByteBuffer> oldKeys = before.keys();
+        valuesOf(before).forEach((place, value) -> old.put(oldKeys.get(place), value));
+        Map<Integer, StoredValue> sources = new HashMap<>();
+        List<ByteBuffer> keys = after.keys();
+        valuesOf(after).keySet().forEach(place -> sources.computeIfAbsent(place, _ -> old.get(keys.get(place))));
+        return sources;
+    }
+
+    private Map<Integer, StoredValue> byItem(
+            StoredValue before, StoredValue after, Map<Integer, Held> items, Set<Integer> doubtful) {
+        Map<Integer, StoredValue> sources = new HashMap<>();
+        if (before.unknownTags().findAny().isPresent()) {
+            var pairs = new ItemPairs(List.copyOf(before.parts.values()), List.copyOf(after.parts.values()), place -> {
+                Held item = items.get(place);
+                return item == null || origins.containsKey(item.value());
+            });
+            items.keySet().forEach(place -> sources.computeIfAbsent(place, pairs::sourceOf));
+            pairs.doubtful().forEach(item -> item.unknownTags().forEach(doubtful::add));
+        }
+        return sources;
+    }
+
+    private static Map<Integer, StoredValue> valuesOf(StoredValue map) {
+        StoredValue values = map.parts.get(0);
+        return values == null ? Map.of() : values.parts;
+    }
+
+    /** Those that are not null, by tag or by place. */
+    private static Map<Integer, Held> partsOf(Held held) {
+        Map<Integer, Held> parts = new HashMap<>();
+        StoredValue stored = held.stored();
+        RecordCodec record = stored.record;
+        if (record != null) {
+            for (Component field : record.byTag()) {
+                Object value = record.access.get(held.value(), field.index());
+                add(parts, field.tag(), field.codec(), value, stored.parts);
+            }
+        } else if (!stored.parts.isEmpty()) {
+            Codec codec = held.codec() instanceof MapCodec map ? map.value : StoredValue.contentOf(held.codec());
+            Map<Integer, StoredValue> places = held.codec() instanceof MapCodec ? valuesOf(stored) : stored.parts;
+            Object[] items = switch (held.codec()) {
+                case MapCodec map -> map.valuesOf((Map<?, ?>) held.value()).toArray();
+                case ListCodec _ -> ((List<?>) held.value()).toArray();
+                default -> ((Optional<?>) held.value()).stream().toArray();
+            };
+            for (int place = 0; place < items.length; place++) {
+                add(parts, place, codec, items[place], places);
+            }
+        }
+        return parts;
+    }
+
+    private static void add(
+            Map<Integer, Held> parts,
+            int label,
+            Codec codec,
+            @Nullable Object value,
+            Map<Integer, StoredValue> stored) {
+        StoredValue part = stored.get(label);
+        if (value != null && part != null) {
+            parts.put(label, new Held(codec, value, part));
+        }
+    }
+}

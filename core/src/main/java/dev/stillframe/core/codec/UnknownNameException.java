@@ -1,0 +1,10 @@
+package dev.stillframe.core.codec;
+
+import dev.stillframe.core.base.wire.MalformedException;
+
+/** Bytes that name an enum constant or a subtype which only another version has. */
+public final class UnknownNameException extends MalformedException {
+    UnknownNameException(String message) {
+        super(message);
+    }
+}

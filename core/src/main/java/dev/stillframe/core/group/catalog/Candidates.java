@@ -1,0 +1,99 @@
+package dev.stillframe.core.group.catalog;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The releases that a group has been given, and has neither activated nor seen refused. It is one row of the state. */
+public final class Candidates {
+    private static final int MOST = 16;
+
+    /**
+     * A release, and its fence: between two stamps, the group stores nothing that the release could not read.
+     *
+     * @param epoch the regime's when the fence went up. Rows that a move brings later have not passed it
+     * @param checked whether the release has also read all that was stored before the fence
+     */
+    public record Candidate(Release release, long fromStamp, long untilStamp, long epoch, boolean checked) {
+        public static Candidate unfenced(Release release) {
+            return new Candidate(release, 0, 0, 0, false);
+        }
+
+        public boolean isFencedAt(long stamp) {
+            return stamp < untilStamp;
+        }
+    }
+
+    private Candidates() {}
+
+    public static List<Candidate> of(Rows state) {
+        byte[] row = state.get(key());
+        return row == null
+                ? List.of()
+                : new Decoder(row)
+                        .list(in -> new Candidate(Release.read(in), in.varint(), in.varint(), in.varint(), in.bool()));
+    }
+
+    public static @Nullable Candidate find(Rows state, Release release) {
+        return of(state).stream()
+                .filter(candidate -> candidate.release().equals(release))
+                .findAny()
+                .orElse(null);
+    }
+
+    /** Whether other groups may run a newer release of an application already. */
+    public static boolean hasOneFor(Rows state, String application) {
+        return of(state).stream()
+                .anyMatch(candidate -> candidate.release().application().equals(application));
+    }
+
+    public static void put(WritableRows state, Candidate candidate) {
+        List<Candidate> all = new ArrayList<>(of(state));
+        all.removeIf(other -> other.release().equals(candidate.release()));
+        all.add(candidate);
+        store(state, all.subList(Math.max(0, all.size() - MOST), all.size()));
+    }
+
+    public static void withdraw(WritableRows state, Release release) {
+        remove(state, candidate -> candidate.release().equals(release));
+    }
+
+    /** Forgets a release that is activated, and those of its application whose deployments seem to have ended. */
+    public static void activated(WritableRows state, Release release, long stamp) {
+        remove(
+                state,
+                other -> other.release().equals(release)
+                        || (other.release().application().equals(release.application()) && !other.isFencedAt(stamp)));
+    }
+
+    private static void remove(WritableRows state, Predicate<Candidate> which) {
+        List<Candidate> all = new ArrayList<>(of(state));
+        if (all.removeIf(which)) {
+            store(state, all);
+        }
+    }
+
+    private static void store(WritableRows state, List<Candidate> all) {
+        if (all.isEmpty()) {
+            state.delete(key());
+            return;
+        }
+        Encoder row = new Encoder().list(all, (candidate, out) -> {
+            candidate.release().write(out);
+            out.varint(candidate.fromStamp()).varint(candidate.untilStamp());
+            out.varint(candidate.epoch()).bool(candidate.checked());
+        });
+        state.put(key(), row.toBytes());
+    }
+
+    /** No application has the empty name. */
+    private static byte[] key() {
+        return StateKeys.Space.PAST_RELEASES.key().string("").toBytes();
+    }
+}

@@ -1,0 +1,54 @@
+package dev.stillframe.core.group.ledger;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What turns a stamp into the time that a group's services see. Stamps only rise, and any node can raise them, so they
+ * may stray from the time of day for good. This is a row, so that every replica, reader and verifier finds the same time.
+ *
+ * @param micros what is added to a stamp
+ * @param floorMicros the time stands still here until it has made up a small step back
+ */
+public record Skew(long micros, long floorMicros) {
+    /** That of a group with no such row. */
+    public static final Skew NONE = new Skew(0, 0);
+
+    /** Smaller errors are left alone. A skew is a multiple of this, so that groups mostly come to the same one. */
+    private static final long STEP_MICROS = 250_000;
+
+    private static final long LONGEST_STANDSTILL_MICROS = 1_000_000;
+
+    public static byte[] key() {
+        return StateKeys.Space.SKEW.key().toBytes();
+    }
+
+    public static Skew of(byte @Nullable [] row) {
+        return row == null ? NONE : read(new Decoder(row));
+    }
+
+    public static Skew read(Decoder row) {
+        return new Skew(row.i64(), row.i64());
+    }
+
+    public byte[] toBytes() {
+        return new Encoder().i64(micros).i64(floorMicros).toBytes();
+    }
+
+    /** In microseconds since 1970. */
+    public long timeAt(long stamp) {
+        return Math.max(floorMicros, stamp + micros);
+    }
+
+    /** The skew from a stamp on, given the right time at that stamp. */
+    public Skew correctedTo(long stamp, long rightMicros) {
+        long errorMicros = stamp + micros - rightMicros;
+        if (Math.abs(errorMicros) <= STEP_MICROS) {
+            return this;
+        }
+        long steps = Math.floorDiv(rightMicros - stamp + STEP_MICROS / 2, STEP_MICROS);
+        boolean standsStill = timeAt(stamp) - rightMicros <= LONGEST_STANDSTILL_MICROS;
+        return new Skew(steps * STEP_MICROS, standsStill ? timeAt(stamp) : 0);
+    }
+}

@@ -1,0 +1,53 @@
+package dev.stillframe.core.reads.chain;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.host.ServiceLog;
+import dev.stillframe.core.runtime.metrics.Counters;
+import java.util.function.LongSupplier;
+
+/** What the chains of one thread share. */
+final class ChainHost {
+    final Settings settings;
+    final Limits limits;
+    final int mostDepth;
+    final long mostValueBytes;
+    final Source source;
+    final Footprint footprint;
+    final Counters counters;
+    final LongSupplier clock;
+    final ServiceLog log;
+    final Prefetcher prefetcher = new Prefetcher();
+
+    /** The key that a run is looking for. */
+    final Encoder key = new Encoder();
+
+    /** The rows that a run has just scanned. */
+    final ScannedRows scanned = new ScannedRows();
+
+    ChainHost(
+            Settings settings,
+            Source source,
+            Footprint footprint,
+            Counters counters,
+            LongSupplier clock,
+            ServiceLog log) {
+        this.settings = settings;
+        this.limits = settings.limits();
+        this.mostDepth = Math.toIntExact(limits.get(Limit.CALL_DEPTH));
+        this.mostValueBytes = limits.get(Limit.VALUE_BYTES);
+        this.source = source;
+        this.footprint = footprint;
+        this.counters = counters;
+        this.clock = clock;
+        this.log = log;
+    }
+
+    static int homeGroup(Settings settings) {
+        return settings.hasGroup()
+                ? settings.group()
+                : settings.topology().groupNumbers().getFirst();
+    }
+}

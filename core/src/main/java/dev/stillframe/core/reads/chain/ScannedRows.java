@@ -1,0 +1,83 @@
+package dev.stillframe.core.reads.chain;
+
+import dev.stillframe.api.Row;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.run.Tables;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.reads.store.RowSink;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The rows of one scan, between their finding and their decoding, which must wait until they have been paid for. One thread
+ * uses it over and over. The first rows lie end to end in one buffer, and so take no objects.
+ */
+public final class ScannedRows implements RowSink {
+    private static final int BUFFER_BYTES = 32 << 10;
+    private static final int BUFFER_ROWS = 1024;
+
+    private final byte[] buffer = new byte[BUFFER_BYTES];
+
+    /** Where each buffered row's key starts, then its value, and last where the next would. */
+    private final int[] starts = new int[2 * BUFFER_ROWS + 1];
+
+    private int buffered;
+    private List<Entry> later = new ArrayList<>();
+
+    ScannedRows() {}
+
+    @Override
+    public void row(byte[] key, int keyLength, byte[] value, int offset, int length) {
+        int start = starts[2 * buffered];
+        if (!later.isEmpty() || buffered == BUFFER_ROWS || length > BUFFER_BYTES - start - keyLength) {
+            later.add(new Entry(Arrays.copyOf(key, keyLength), Arrays.copyOfRange(value, offset, offset + length)));
+            return;
+        }
+        System.arraycopy(key, 0, buffer, start, keyLength);
+        System.arraycopy(value, offset, buffer, start + keyLength, length);
+        starts[2 * buffered + 1] = start + keyLength;
+        starts[2 * ++buffered] = start + keyLength + length;
+    }
+
+    /** Takes these rows in place of any that it has. */
+    public void set(List<Entry> rows) {
+        clear();
+        later.addAll(rows);
+    }
+
+    void clear() {
+        buffered = 0;
+        if (!later.isEmpty()) {
+            later = new ArrayList<>();
+        }
+    }
+
+    int count() {
+        return buffered + later.size();
+    }
+
+    long bytes() {
+        return starts[2 * buffered] + Range.bytesOf(later);
+    }
+
+    long heapBytes() {
+        return starts[2 * buffered] + Lookup.heapBytesOf(later);
+    }
+
+    List<Row<Object, Object>> decode(TableType table) {
+        List<Row<Object, Object>> rows = new ArrayList<>(count());
+        for (int at = 0; at < 2 * buffered; at += 2) {
+            int value = starts[at + 1];
+            rows.add(Tables.decode(
+                    table, new Decoder(buffer, starts[at], value - starts[at]), buffer, value, starts[at + 2] - value));
+        }
+        for (Entry row : later) {
+            rows.add(Tables.decode(table, row));
+        }
+        return Collections.unmodifiableList(rows);
+    }
+}

@@ -1,0 +1,122 @@
+package dev.stillframe.core.reads.export;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.frame.Tokens;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, while the groups are asked. It is answered as soon as the parts at hand are shown to be the whole, and
+ * refused once no replica that is left could fill the gap. Which groups this node knows of decides only whom it asks.
+ */
+final class Gathering {
+    private final Node node;
+    private final Tokens tokens;
+    private final AskExport ask;
+    private final long deadlineAt;
+    private final Map<Integer, GroupPart> parts = new TreeMap<>();
+    private boolean news = true;
+
+    /** The last stamp up to which the parts cover the whole table. */
+    private long reach;
+
+    Gathering(Node node, Tokens tokens, AskExport ask, long deadlineAt) {
+        this.node = node;
+        this.tokens = tokens;
+        this.ask = ask;
+        this.deadlineAt = deadlineAt;
+        this.reach = ask.frame();
+    }
+
+    long id() {
+        return ask.id();
+    }
+
+    long bytes() {
+        return parts.values().stream().mapToLong(GroupPart::bytes).sum();
+    }
+
+    void receive(int from, Exported answer) {
+        GroupPart part = parts.get(node.topology().groupOf(from));
+        if (part != null) {
+            part.receive(from, answer);
+            news = true;
+        }
+    }
+
+    /** Asks for what is lacking, and returns the response once there is one. */
+    @Nullable
+    Response advance() {
+        // An answer brings its sender's topology along, so a group that was handed a shard is known by now.
+        List<GroupPart> present = node.topology().groupNumbers().stream()
+                .map(group -> parts.computeIfAbsent(group, _ -> new GroupPart(node, group)))
+                .toList();
+        Response whole = news ? assemble(present) : null;
+        news = false;
+        if (whole != null) {
+            return whole;
+        }
+        List<GroupPart> hopeful =
+                present.stream().filter(part -> part.mayAddAfter(reach)).toList();
+        if (hopeful.isEmpty()) {
+            return present.stream().allMatch(part -> part.said(Exported.Outcome.ABSENT))
+                    ? Pages.notFound(ask)
+                    : Pages.beginAgain(ask, present.stream().anyMatch(part -> part.forgot(reach)), node.limits());
+        }
+        if (node.timers().isDue(deadlineAt)) {
+            return new Failure(
+                    Code.UNAVAILABLE,
+                    "no replica of " + Topology.groupName(hopeful.getFirst().group)
+                            + " could give its part of the table");
+        }
+        hopeful.forEach(part -> part.pursue(ask));
+        return null;
+    }
+
+    private @Nullable Response assemble(List<GroupPart> present) {
+        List<Exported> answers = parts.values().stream()
+                .map(GroupPart::answer)
+                .filter(Objects::nonNull)
+                .toList();
+        for (Exported answer : answers) {
+            if (answer.outcome() == Exported.Outcome.LACKING) {
+                return Pages.lacking(ask, answer);
+            } else if (answer.outcome() == Exported.Outcome.ALL && ask.page() != null) {
+                // While a shard is handed over, two groups have the same rows of it.
+                return Pages.ofRows(answer, ask.frame(), tokens);
+            }
+        }
+        if (ask.page() != null) {
+            return null;
+        }
+        if (answers.stream().anyMatch(answer -> answer.custody() == null && answer.upTo() > 0)) {
+            return withoutTenures(present, answers);
+        }
+        List<Exported> holders =
+                answers.stream().filter(answer -> !answer.tenures().isEmpty()).toList();
+        reach = Tenure.reach(
+                holders.stream().flatMap(holder -> holder.tenures().stream()).toList(), ask.frame());
+        return !holders.isEmpty() && reach >= leastUpTo(holders)
+                ? Pages.ofChanges(holders, leastUpTo(holders), tokens)
+                : null;
+    }
+
+    /** During an upgrade, a replica of release 0.2.0 names no tenures. Then every group must give all since the token. */
+    private @Nullable Response withoutTenures(List<GroupPart> present, List<Exported> answers) {
+        reach = ask.frame();
+        return present.stream().allMatch(part -> part.hasAllAfter(reach))
+                ? Pages.ofChanges(answers, leastUpTo(answers), tokens)
+                : null;
+    }
+
+    private static long leastUpTo(List<Exported> answers) {
+        return answers.stream().mapToLong(Exported::upTo).min().orElseThrow();
+    }
+}

@@ -1,0 +1,86 @@
+package dev.stillframe.core.reads.export;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What one group has said to a request. Its replicas are asked in turn, since each keeps as much of the past as it can. */
+final class GroupPart {
+    private static final long PATIENCE_MICROS = 1_000_000;
+    private static final long PAUSE_MICROS = 20_000;
+    private static final long LINE_OVERHEAD_BYTES = 64;
+
+    final int group;
+    private final Node node;
+
+    /** For each node that has answered, the stamp before which it knows nothing. */
+    private final Map<Integer, Long> sinceByNode = new HashMap<>();
+
+    private @Nullable Exported answer;
+    private long bytes;
+    private int tries;
+    private long askAt;
+
+    GroupPart(Node node, int group) {
+        this.node = node;
+        this.group = group;
+    }
+
+    @Nullable
+    Exported answer() {
+        return answer;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    boolean said(Exported.Outcome outcome) {
+        return answer != null && answer.outcome() == outcome;
+    }
+
+    void receive(int from, Exported given) {
+        askAt = node.now() + PAUSE_MICROS;
+        if (given.outcome() == Exported.Outcome.NOT_NOW) {
+            return;
+        }
+        sinceByNode.put(from, given.since());
+        if (given.outcome() != Exported.Outcome.TOO_OLD && (answer == null || given.since() <= answer.since())) {
+            answer = given;
+            bytes = given.lines().stream()
+                    .mapToLong(line -> LINE_OVERHEAD_BYTES + line.json().length())
+                    .sum();
+        }
+    }
+
+    /** Whether it has given changes, and left none out that are stamped just after this. */
+    boolean hasAllAfter(long stamp) {
+        return answer != null && answer.upTo() >= stamp && answer.since() <= stamp;
+    }
+
+    /** Whether no replica that has answered remembers the time just after a stamp. */
+    boolean forgot(long stamp) {
+        return !sinceByNode.isEmpty() && sinceByNode.values().stream().allMatch(since -> since > stamp);
+    }
+
+    /** Whether asking again could show that the group held more of the table just after a stamp. */
+    boolean mayAddAfter(long stamp) {
+        if (forgot(stamp)) {
+            Topology topology = node.topology();
+            return sinceByNode.size() < (tries > topology.voting() ? topology.majority() : topology.voting());
+        }
+        return answer == null || answer.since() > stamp || (answer.custody() != null && answer.upTo() <= stamp);
+    }
+
+    void pursue(AskExport ask) {
+        if (node.timers().isDue(askAt)) {
+            Topology topology = node.topology();
+            int replica = (topology.preferredLeader(group) + 1 + tries++) % topology.voting();
+            askAt = node.now() + PATIENCE_MICROS;
+            node.timers().wakeAt(askAt);
+            node.send(topology.node(group, replica), ask);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package dev.stillframe.core.reads.feed;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Passes a dozen groups' blocks on to the other readers, each round in one batch. A batch costs far more than its blocks,
+ * and without relays there is one for each block and reader. Holding blocks until their round is whole delays no frame,
+ * since a frame waits for its last group anyway.
+ */
+final class FeedRelay {
+    private static final int GROUPS_PER_RELAY = 12;
+
+    /** How long blocks wait for a late group's. It is well within a subscriber's patience. */
+    private static final long HOLD_MICROS = 10_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Node node;
+    private final List<Outlet> outlets = new ArrayList<>();
+
+    /** The stamp that every group had reached when blocks were last sent. */
+    private long sentRound;
+
+    private long heldUntil = NEVER;
+
+    FeedRelay(Node node) {
+        this.node = node;
+    }
+
+    /** The reader from which the others take a group's blocks, or {@link Topology#NO_NODE} if there is nothing to merge. */
+    static int of(Topology topology, int group) {
+        List<Integer> readers = topology.readers();
+        return readers.size() < 2 || topology.groupCount() < 2 || topology.version() < Version.THIRD
+                ? Topology.NO_NODE
+                : readers.get(group / GROUPS_PER_RELAY % readers.size());
+    }
+
+    /**
+     * Opens or closes a feed's outlet, as the topology has it. A voter's own group has its {@link FeedServer}.
+     *
+     * @param filling whether this node is new and copying its rows, so that its long turns would hold up every reader's frames
+     */
+    void review(Feed feed, boolean filling) {
+        if (filling || of(node.topology(), feed.group) != node.self() || feed.group == node.group()) {
+            close(feed);
+        } else if (feed.outlet == null) {
+            feed.outlet = new Outlet(node, feed);
+            outlets.add(feed.outlet);
+        }
+    }
+
+    void close(Feed feed) {
+        Outlet outlet = feed.outlet;
+        if (outlet != null) {
+            outlet.refuseAll();
+            outlets.remove(outlet);
+            feed.outlet = null;
+        }
+    }
+
+    /** Sends what is held, if its round is whole or it has waited long enough. */
+    void turn() {
+        long round = NEVER;
+        boolean news = false;
+        boolean urgent = false;
+        for (Outlet outlet : outlets) {
+            round = outlet.feed.isSilent() ? round : Math.min(round, outlet.feed.stamp());
+            news |= outlet.hasNews();
+            urgent |= outlet.isUrgent();
+        }
+        if (!news) {
+            return;
+        }
+        heldUntil = Math.min(heldUntil, node.now() + HOLD_MICROS);
+        // The stamps of one round lie close together, and those of the next are at least an interval later.
+        boolean whole = round - node.settings().blockIntervalMicros() / 2 >= sentRound;
+        if (urgent || whole || node.timers().isDue(heldUntil)) {
+            sentRound = round == NEVER ? sentRound : round;
+            heldUntil = NEVER;
+            outlets.forEach(Outlet::send);
+        }
+    }
+
+    int subscriptions() {
+        return outlets.stream().mapToInt(Outlet::subscribers).sum();
+    }
+}

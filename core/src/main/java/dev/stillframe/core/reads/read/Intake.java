@@ -1,0 +1,236 @@
+package dev.stillframe.core.reads.read;
+
+import dev.stillframe.core.reads.read.OpenRead.State;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one way in to a lane, for its clients' reads and for the replica's {@link Assignments}. It admits or refuses each,
+ * and answers each once. The lane's thread owns it, and never touches it during a step. So when a step stalls, the intake
+ * passes whole to a new lane on a new thread.
+ */
+public final class Intake {
+    public static final Failure TOO_BUSY =
+            new Failure(Code.OVERLOADED, "this node is too busy: the read would have waited too long");
+
+    static final int MOST_READS = 4096;
+
+    /** On the slow lane. Each may take tens of milliseconds, so more could only miss their deadlines. */
+    static final int MOST_LONG_READS = 32;
+
+    /** So that the repeats of a bad call leave room for other reads. */
+    static final int MOST_HELD = 256;
+
+    private static final long REVIEW_MICROS = 10_000;
+
+    final boolean slow;
+
+    /** How many {@link Assignments} it has. The replica's thread owns this. */
+    int assigned;
+
+    private final Reads reads;
+    private final Function<Lane, LaneThread> threads;
+    private final Mailbox inbox = new Mailbox(() -> lane().thread().wake());
+    private final QueueDelay delay = new QueueDelay();
+    private final ArrayDeque<OpenRead> queued = new ArrayDeque<>();
+    private final SequencedSet<OpenRead> begun = new LinkedHashSet<>();
+
+    /** Those that are held, or alone. */
+    private final List<OpenRead> aside = new ArrayList<>();
+
+    private final AtomicInteger open = new AtomicInteger();
+    private final Letters outgoing;
+    private volatile @Nullable Lane lane;
+    private long reviewAt;
+
+    /** A wait for a stall is no sign of overload, so waits count from here. */
+    private long requeuedAt;
+
+    private long busySince;
+    private boolean behind;
+    private int taken;
+
+    Intake(Reads reads, boolean slow, Function<Lane, LaneThread> threads) {
+        this.reads = reads;
+        this.slow = slow;
+        this.threads = threads;
+        this.outgoing = new Letters(reads);
+    }
+
+    /** Takes a client's read. {@code done} is called once, on the thread that then has the intake, and perhaps at once. */
+    public void submit(Request request, Consumer<Response> done) {
+        long now = reads.node.host().monotonicMicros();
+        long deadlineAt = now + request.allowedMicros(reads.node.limits());
+        Consumer<Outcome> counted = outcome -> done.accept(reads.countResponse(outcome));
+        admit(new OpenRead(new Work.Read(request), Task.Sender.LOCAL, now, deadlineAt, counted), now);
+    }
+
+    public boolean hasQueue() {
+        return !queued.isEmpty();
+    }
+
+    /** Any thread. */
+    void post(OpenRead read) {
+        inbox.post(() -> admit(read, lane().now()));
+    }
+
+    /** Any thread: the outcome of a read that is alone. */
+    void post(OpenRead read, Outcome outcome) {
+        inbox.post(() -> answer(read, outcome));
+    }
+
+    /** Any thread: how many have no outcome yet. */
+    int count() {
+        return open.getOpaque();
+    }
+
+    /** Any thread, for a gauge. */
+    int queuedCount() {
+        return queued.size();
+    }
+
+    /** Any thread. */
+    Lane lane() {
+        return Objects.requireNonNull(lane);
+    }
+
+    /** As {@link Lane#toReplica}, for what must outlast a lane. */
+    void toReplica(Runnable letter) {
+        outgoing.add(letter);
+    }
+
+    /** The replica's thread, while no other has the intake: gives it a new lane, where what had begun begins again. */
+    void startLane(@Nullable OpenRead stalled) {
+        if (stalled != null && begun.remove(stalled)) {
+            stalled.state = State.ALONE;
+            aside.add(stalled);
+        }
+        begun.reversed().forEach(this::requeue);
+        begun.clear();
+        requeuedAt = reads.node.now();
+        Lane next = new Lane(reads, this, threads);
+        lane = next;
+        reads.watchdog.watch(next);
+        next.thread().start();
+    }
+
+    void beginTurn(long now) {
+        busySince = behind ? busySince : now;
+        inbox.drain();
+        if (!aside.isEmpty() && now >= reviewAt) {
+            reviewAt = now + REVIEW_MICROS;
+            List<OpenRead> due = List.copyOf(aside);
+            aside.clear();
+            due.forEach(read -> review(read, now));
+        }
+    }
+
+    /** Returns when it needs the next turn, if nothing arrives. While reads queue, the time between turns is theirs too. */
+    long endTurn(long now) {
+        behind = hasQueue();
+        if (taken > 0 || behind) {
+            delay.spent(now - busySince, taken);
+        }
+        busySince = now;
+        taken = 0;
+        outgoing.send();
+        return aside.isEmpty() ? Long.MAX_VALUE : reviewAt;
+    }
+
+    /** Takes the first of the queue, and returns it unless it is shed after all, or held back. */
+    @Nullable
+    OpenRead take(long now) {
+        OpenRead read = queued.remove();
+        if (hasWaitedTooLong(read, now)) {
+            shed(read, now);
+            return null;
+        }
+        if (reads.stalls.holds(read.work)) {
+            read.state = State.HELD;
+            setAside(read, aside.size() < MOST_HELD ? reads.stalls.refusalOf(read, now) : TOO_BUSY);
+            return null;
+        }
+        read.state = State.BEGUN;
+        begun.add(read);
+        taken++;
+        return read;
+    }
+
+    /** The first outcome stands. */
+    void answer(OpenRead read, Outcome outcome) {
+        if (read.state != State.ANSWERED) {
+            begun.remove(read);
+            read.state = State.ANSWERED;
+            open.setOpaque(open.getPlain() - 1);
+            read.done.accept(outcome);
+        }
+    }
+
+    /**
+     * The rule for shedding. A read is refused as it arrives, when that costs least, if the queue is full. An inquiry
+     * belongs to a call that has been let in already, so it is refused only for lack of room.
+     */
+    private void admit(OpenRead read, long now) {
+        int others = open.getPlain();
+        open.setOpaque(others + 1);
+        boolean inquiry = read.work instanceof Inquiry;
+        int most = inquiry ? 4 * MOST_READS : slow ? MOST_LONG_READS : MOST_READS;
+        if (others >= most || (!inquiry && isFull(read, now))) {
+            shed(read, now);
+        } else {
+            queued.add(read);
+        }
+    }
+
+    private boolean isFull(OpenRead read, long now) {
+        return delay.isFull(read.sender, queued.size(), read.deadlineAt - now, now);
+    }
+
+    private boolean hasWaitedTooLong(OpenRead read, long now) {
+        return read.work instanceof Work.Read
+                && QueueDelay.wasTooLong(read.sender, queued.size(), now - Math.max(read.arrivedAt, requeuedAt));
+    }
+
+    private void shed(OpenRead read, long now) {
+        delay.overflowed(now);
+        Failure why = slow
+                ? new Failure(
+                        Code.OVERLOADED, read.name() + " runs long, and this node has too many such reads under way")
+                : TOO_BUSY;
+        answer(read, Outcome.refused(why));
+    }
+
+    private void review(OpenRead read, long now) {
+        if (read.state == State.HELD && !reads.stalls.holds(read.work)) {
+            requeue(read);
+            requeuedAt = now;
+        } else if (read.state != State.ANSWERED) {
+            setAside(read, reads.stalls.refusalOf(read, now));
+        }
+    }
+
+    private void setAside(OpenRead read, @Nullable Failure refusal) {
+        if (refusal == null) {
+            aside.add(read);
+        } else {
+            answer(read, Outcome.refused(refusal));
+        }
+    }
+
+    private void requeue(OpenRead read) {
+        read.state = State.QUEUED;
+        queued.addFirst(read);
+    }
+}

@@ -1,0 +1,43 @@
+package dev.stillframe.core.reads.read;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Work from its arrival at an {@link Intake} until its outcome, whichever threads run it meanwhile. */
+final class OpenRead {
+    enum State {
+        /** It waits for its turn. */
+        QUEUED,
+        /** It waits for a stall of its like to end. */
+        HELD,
+        /** The intake's lane has a task for it. */
+        BEGUN,
+        /** It has stalled a lane, which now runs nothing else. */
+        ALONE,
+        ANSWERED
+    }
+
+    final Work work;
+    final Task.Sender sender;
+    final long arrivedAt;
+    final long deadlineAt;
+    final Consumer<Outcome> done;
+
+    /** The thread that has the intake owns this. */
+    State state = State.QUEUED;
+
+    /** Its latest run. */
+    volatile @Nullable Task task;
+
+    OpenRead(Work work, Task.Sender sender, long arrivedAt, long deadlineAt, Consumer<Outcome> done) {
+        this.work = work;
+        this.sender = sender;
+        this.arrivedAt = arrivedAt;
+        this.deadlineAt = deadlineAt;
+        this.done = done;
+    }
+
+    String name() {
+        return work.request().service() + "." + work.request().method();
+    }
+}

@@ -1,0 +1,137 @@
+package dev.stillframe.core.reads.store;
+
+import dev.stillframe.core.reads.store.Cursor.Found;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+
+/** One thread's lookups in {@link HashIndex}es, and its prefetching for them. */
+final class HashReader {
+    private static final int MOST_EXPECTED = 128;
+
+    private final Cells cells;
+    private final Leaf leaf;
+    private final Lines lines;
+    private final byte[] value = new byte[Bucket.WHOLE_LEAF];
+
+    // The expected rows whose buckets may point to more lines.
+    private final long[] addresses = new long[MOST_EXPECTED];
+    private final long[] words = new long[MOST_EXPECTED];
+    private final int[] forms = new int[MOST_EXPECTED];
+    private int pointing;
+
+    private boolean inLeaf;
+    private int offset;
+    private int length;
+
+    HashReader(Cells cells, Leaf leaf, Lines lines) {
+        this.cells = cells;
+        this.leaf = leaf;
+        this.lines = lines;
+    }
+
+    Found find(HashIndex index, byte[] key, int keyLength, long frame) {
+        int generation = cells.generation();
+        if (!index.serves(frame)) {
+            return Found.UNKNOWN;
+        }
+        MemorySegment memory = cells.memory();
+        int form = Bucket.formOf(keyLength, index.skip);
+        long word = Bucket.wordOf(key, keyLength, index.skip);
+        int home = index.homeOf(form, word);
+        for (int probe = 0; probe < HashIndex.PROBES; probe++) {
+            long bucket = index.addressOf(home ^ probe);
+            int entry = Bucket.search(memory, bucket, form, word);
+            long pointer = 0;
+            if (Bucket.isPointer(entry)) {
+                pointer = Bucket.pointer(memory, bucket, entry);
+            } else if (entry != Bucket.NO_ENTRY) {
+                Bucket.copyValue(memory, bucket, entry, value);
+            }
+            // The frame was sealed before all this, so any change that has disturbed it has a later stamp.
+            VarHandle.loadLoadFence();
+            long state = Bucket.state(memory, bucket);
+            if (Bucket.stampOf(state) > frame || !cells.isStill(generation)) {
+                return Found.UNKNOWN;
+            }
+            inLeaf = false;
+            if (Bucket.isPointer(entry)) {
+                return follow(pointer, key, keyLength, index.skip, generation) ? Found.FOUND : Found.UNKNOWN;
+            }
+            if (entry != Bucket.NO_ENTRY) {
+                length = Bucket.valueLength(entry);
+                offset = Bucket.VALUE_END - length;
+                return Found.FOUND;
+            }
+            if (!Bucket.hasSpilled(state)) {
+                return Found.ABSENT;
+            }
+        }
+        return Found.UNKNOWN;
+    }
+
+    byte[] buffer() {
+        return inLeaf ? leaf.bytes() : value;
+    }
+
+    int offset() {
+        return offset;
+    }
+
+    int length() {
+        return length;
+    }
+
+    void expect(HashIndex index, byte[] key, int keyLength) {
+        int form = Bucket.formOf(keyLength, index.skip);
+        long word = Bucket.wordOf(key, keyLength, index.skip);
+        long address = index.addressOf(index.homeOf(form, word));
+        lines.add(address);
+        if (index.hasPointers) {
+            addresses[pointing] = address;
+            words[pointing] = word;
+            forms[pointing] = form;
+            if (++pointing == MOST_EXPECTED) {
+                prefetch();
+            }
+        }
+    }
+
+    /** What it reads may be garbage, which only makes it load the wrong lines. */
+    void prefetch() {
+        lines.load();
+        MemorySegment memory = cells.memory();
+        for (int row = 0; row < pointing; row++) {
+            long bucket = addresses[row];
+            int entry = Bucket.search(memory, bucket, forms[row], words[row]);
+            if (entry == Bucket.NO_ENTRY && Bucket.hasSpilled(Bucket.state(memory, bucket))) {
+                bucket ^= Bucket.BYTES;
+                entry = Bucket.search(memory, bucket, forms[row], words[row]);
+            }
+            if (Bucket.isPointer(entry)) {
+                long pointer = Bucket.pointer(memory, bucket, entry);
+                if (Bucket.lengthOf(pointer) == Bucket.WHOLE_LEAF) {
+                    lines.addCell(Cells.cellAt(Bucket.targetOf(pointer)));
+                } else {
+                    lines.add(Bucket.targetOf(pointer), Bucket.lengthOf(pointer));
+                }
+            }
+        }
+        pointing = 0;
+        lines.load();
+    }
+
+    private boolean follow(long pointer, byte[] key, int keyLength, int skip, int generation) {
+        length = Bucket.lengthOf(pointer);
+        if (length != Bucket.WHOLE_LEAF) {
+            offset = 0;
+            cells.read(Bucket.targetOf(pointer), value, 0, length);
+            return cells.isStill(generation);
+        }
+        inLeaf = true;
+        int cell = Cells.cellAt(Bucket.targetOf(pointer));
+        int mark = cell != Cells.NONE && leaf.load(cell, generation) ? leaf.search(key, keyLength, skip) : Leaf.NO_ROW;
+        offset = leaf.valueStart();
+        length = Leaf.valueLength(mark);
+        return mark >= Leaf.FIRST_LENGTH;
+    }
+}

@@ -1,0 +1,35 @@
+package dev.stillframe.core.runtime.frame;
+
+/**
+ * How much latency the cluster gives up for processor time. {@code journal/crowded-updates.md} has the curve.
+ *
+ * <p>One time on the cluster clock tells it to all: the further ahead that is, the denser the crowd. So the densest wins,
+ * every node changes at the same moment, and a crowd that nobody renews thins out by itself.
+ */
+public enum Crowd {
+    NONE,
+    /** Only a quorum gets each block at once, and groups seal ahead. Blocks are as frequent as ever. */
+    THIN,
+    /** Blocks also come at half the crowded interval. */
+    MEDIUM,
+    /** They come at the whole of it. */
+    DENSE;
+
+    /** A crowd is announced for less than this at a time. */
+    private static final long STEP_MICROS = 700_000;
+
+    private static final Crowd[] ALL = values();
+
+    static Crowd withMicrosLeft(long micros) {
+        return micros <= 0 ? NONE : ALL[(int) Math.min(1 + micros / STEP_MICROS, DENSE.ordinal())];
+    }
+
+    /** What is left as it gives way to the next thinner. */
+    long leastMicrosLeft() {
+        return (ordinal() - 1) * STEP_MICROS;
+    }
+
+    public boolean isDenserThan(Crowd other) {
+        return compareTo(other) > 0;
+    }
+}

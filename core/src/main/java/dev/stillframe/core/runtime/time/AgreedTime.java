@@ -1,0 +1,82 @@
+package dev.stillframe.core.runtime.time;
+
+/**
+ * A leader's idea of the time of day. It runs with the monotonic clock, which no other node can pull, and is held within
+ * what a majority's wall clocks say. Times are in microseconds since 1970.
+ */
+public final class AgreedTime {
+    private static final long UNKNOWN = Long.MIN_VALUE;
+
+    private final Timers timers;
+    private final ClusterClock clock;
+    private long offset = UNKNOWN;
+    private long skewMicros;
+    private long reachedMicros;
+    private boolean awaited;
+
+    public AgreedTime(Timers timers, ClusterClock clock) {
+        this.timers = timers;
+        this.clock = clock;
+    }
+
+    /** False unless this node leads and has heard a majority's clocks, which it asks for from cluster version 3 on. */
+    public boolean isKnown() {
+        return offset != UNKNOWN;
+    }
+
+    /** The time now, which must be known. */
+    public long now() {
+        return timers.now() + offset;
+    }
+
+    /** The time, which must be known, at which the cluster clock read a recent stamp. */
+    public long at(long stamp) {
+        return now() - (clock.now() - stamp);
+    }
+
+    public void set(long nowMicros) {
+        offset = nowMicros - timers.now();
+    }
+
+    public void forget() {
+        offset = UNKNOWN;
+        reachedMicros = 0;
+        awaited = false;
+    }
+
+    /** Hears what the group now adds to its stamps. */
+    public void skewIs(long micros) {
+        skewMicros = micros;
+    }
+
+    public long skewMicros() {
+        return skewMicros;
+    }
+
+    /** Hears a time that the wall clocks have shown. It does not run on, since the monotonic clock here may be fast. */
+    public void reached(long micros) {
+        reachedMicros = micros;
+    }
+
+    /** Cuts a time back to what the wall clocks have shown. */
+    public long vouched(long micros) {
+        return isKnown() ? Math.min(micros, reachedMicros) : micros;
+    }
+
+    /** Whether a timer's time has come. If it seems so but no wall clocks have shown it, they are read again. */
+    public boolean hasCome(long dueMicros) {
+        long seen = clock.now() + skewMicros;
+        long leftMicros = dueMicros - (isKnown() ? Math.min(seen, now()) : seen);
+        boolean wasAwaited = awaited;
+        awaited = leftMicros <= 0 && vouched(dueMicros) < dueMicros;
+        if (leftMicros > 0 || (awaited && !wasAwaited)) {
+            timers.wakeIn(Math.max(0, leftMicros));
+        }
+        return leftMicros <= 0 && !awaited;
+    }
+
+    /** Whether a timer waits for the wall clocks to be read. */
+    public boolean isAwaited() {
+        return awaited;
+    }
+}

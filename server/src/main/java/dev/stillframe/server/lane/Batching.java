@@ -1,0 +1,27 @@
+package dev.stillframe.server.lane;
+
+/**
+ * How long a busy lane lets requests gather between polls. A wake-up costs about as much as a third of a page, and a
+ * lane that is half busy would pay for one on every other request (journal/lanes.md).
+ */
+final class Batching {
+    static final long LONGEST_NANOS = 1_000_000;
+
+    /** A smaller batch saves too little to be worth a wait. */
+    private static final int LEAST_REQUESTS = 4;
+
+    /**
+     * A client may wait for each reply before it sends again, and then any delay lowers its rate. So a batch holds up at
+     * most one of this many connections.
+     */
+    private static final int CONNECTIONS_PER_REQUEST = 8;
+
+    private Batching() {}
+
+    /** From the start of one poll to the next, for a lane that has lately had so many requests, on so many connections. */
+    static long periodNanos(long requests, long spanNanos, int activeConnections) {
+        long apartNanos = spanNanos / Math.max(1, requests);
+        long nanos = Math.min(LONGEST_NANOS, activeConnections / CONNECTIONS_PER_REQUEST * apartNanos);
+        return nanos >= LEAST_REQUESTS * apartNanos ? nanos : 0;
+    }
+}

@@ -1,0 +1,22 @@
+package dev.stillframe.server.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BatchingTest {
+    @ParameterizedTest
+    @CsvSource({
+        "an idle lane, 0, 1000, 0",
+        "a light load, 3000, 1000, 0",
+        "a few clients that never pause, 50000, 16, 0",
+        "more of them, 80000, 64, 100",
+        "many clients, 10000, 100, 1000"
+    })
+    void onlyABusyLaneWithManyClientsWaits(String load, long perSecond, int connections, long micros) {
+        assertThat(Batching.periodNanos(perSecond, 1_000_000_000, connections))
+                .as(load)
+                .isEqualTo(micros * 1000);
+    }
+}

@@ -1,0 +1,53 @@
+package dev.stillframe.server.lane;
+
+import static dev.stillframe.server.lane.LanesInUse.REPORT_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LanesInUseTest {
+    private final LanesInUse inUse = new LanesInUse(32, 0);
+    private long nowNanos;
+
+    /** Spreads this many cores' work over the lanes in use. */
+    private void work(double cores, int millis) {
+        for (long end = nowNanos + millis * 1_000_000L; nowNanos < end; ) {
+            nowNanos += REPORT_NANOS;
+            int lanes = inUse.count();
+            for (int lane = 0; lane < lanes; lane++) {
+                inUse.report((long) (Math.min(1, cores / lanes) * REPORT_NANOS), REPORT_NANOS, nowNanos);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0.6, 1", "0.8, 2", "2.5, 4", "30, 32", "100, 32"})
+    void itSettlesOnWhatTheLoadNeedsFromAboveAndFromBelow(double cores, int lanes) {
+        work(cores, 2_000);
+        assertThat(inUse.count()).isEqualTo(lanes);
+
+        work(0, 2_000);
+        work(cores, 2_000);
+        assertThat(inUse.count()).isEqualTo(lanes);
+    }
+
+    @Test
+    void aSurgeHasEveryLaneWithinATenthOfASecond() {
+        work(0.5, 2_000);
+
+        work(40, 100);
+
+        assertThat(inUse.count()).isEqualTo(32);
+    }
+
+    @Test
+    void aShortLullMovesNobody() {
+        work(2.5, 2_000);
+
+        work(0, 400);
+
+        assertThat(inUse.count()).isEqualTo(4);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.stillframe.simulator.run;
+
+import dev.stillframe.core.app.ApplicationJar;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.history.check.Violation;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedCluster;
+import dev.stillframe.simulator.wallets.second.Wallets;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** In some runs, an operator who deploys, rolls back and drops the versions of an application that {@link WalletOwners} use. */
+final class Evolutions {
+    private static final byte[] FIRST = ApplicationJar.of(dev.stillframe.simulator.wallets.first.Wallets.class);
+    private static final byte[] SECOND = ApplicationJar.of(Wallets.class);
+    private static final byte[] STRICTER = ProbeJars.changed(
+            SECOND, Wallets.Note.class.getName().replace('.', '/') + ".class", Evolutions::raiseLeastMark);
+    private static final String ONLY_IN_SECOND = "wallet.badges";
+    private static final double SHARE_OF_RUNS = 0.25;
+    private static final long RETRY_MICROS = 200_000;
+
+    private final SimulatedCluster cluster;
+    private final Coverage coverage;
+    private final Dice dice;
+    private final WalletOwners owners;
+    private final boolean drawn;
+    private final long gapMicros;
+    private final List<Machine> deployers = new ArrayList<>();
+    private boolean stopped;
+    private boolean settled;
+
+    /** Its dice are its own, so the runs without it do not depend on it. */
+    Evolutions(SimulatedCluster cluster, Coverage coverage, long seed, Consumer<Violation> violations) {
+        this.cluster = cluster;
+        this.coverage = coverage;
+        this.dice = new Dice(new SplittableRandom(Long.reverse(seed)));
+        this.drawn = dice.chance(SHARE_OF_RUNS);
+        this.gapMicros = dice.duration(60, 600);
+        this.owners = new WalletOwners(cluster, coverage, dice.split(), violations);
+    }
+
+    void deploy() {
+        if (drawn) {
+            cluster.deploy(FIRST, 1);
+            cluster.deploy(SECOND, 1);
+        }
+    }
+
+    void start() {
+        if (drawn) {
+            owners.start();
+            actLater();
+        }
+    }
+
+    /** It goes on until every group has the second version, since a half-done deployment holds up moves. */
+    void stop() {
+        stopped = true;
+        owners.stop();
+    }
+
+    void audit() {
+        if (drawn) {
+            cluster.await("the wallets' last deployment", () -> settled);
+            owners.audit();
+        }
+    }
+
+    private void actLater() {
+        cluster.timeline().after(stopped ? RETRY_MICROS : (long) (dice.random().nextDouble(2) * gapMicros), () -> {
+            // A machine that has left the cluster can reach no group, and takes long to say so.
+            boolean idle = deployers.stream().noneMatch(cluster.machines()::contains);
+            if (stopped && idle && !settled) {
+                settle(dice.pick(cluster.machines()));
+            } else if (!stopped && (idle || dice.chance(0.1))) {
+                act(dice.pick(cluster.machines()));
+            }
+            if (!settled) {
+                actLater();
+            }
+        });
+    }
+
+    private void act(Machine by) {
+        if (dice.chance(0.15)) {
+            drop(by);
+            return;
+        }
+        int version = dice.oneOf(0, 0, 1, 2);
+        String name = List.of("rollbacks", "wider_deployments", "stricter_deployments")
+                .get(version);
+        deploy(
+                by,
+                List.of(FIRST, SECOND, STRICTER).get(version),
+                done -> coverage.add(done ? name : name + "_failed", 1));
+    }
+
+    /** A drop that was cut short keeps the table's version out. */
+    private void settle(Machine by) {
+        drop(by);
+        deploy(by, SECOND, done -> settled |= done);
+    }
+
+    private void drop(Machine by) {
+        cluster.submitDrop(
+                by.node(), ONLY_IN_SECOND, response -> coverage.add("drops", response instanceof Answer ? 1 : 0));
+    }
+
+    private void deploy(Machine by, byte[] jar, Consumer<Boolean> done) {
+        deployers.add(by);
+        cluster.submitDeployment(by.node(), jar, 1, response -> {
+            deployers.remove(by);
+            cluster.trace().note(() -> "a deployment of the wallets ends with " + response);
+            done.accept(response instanceof Answer);
+        });
+    }
+
+    private static byte[] raiseLeastMark(byte[] note) {
+        return ClassFile.of()
+                .transformClass(ClassFile.of().parse(note), ClassTransform.transformingMethodBodies((code, element) -> {
+                    if (element instanceof ConstantInstruction constant
+                            && Integer.valueOf(Wallets.LEAST_MARK).equals(constant.constantValue())) {
+                        code.iconst_0();
+                    } else {
+                        code.with(element);
+                    }
+                }));
+    }
+}

@@ -1,0 +1,160 @@
+package dev.stillframe.simulator.run;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.history.Json;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a copy of the notes as docs/following.md says, through any node, and remembers each that it took to be exact. */
+final class TableFollower {
+    /** The frame at which the later pages are read. */
+    private enum Paging {
+        AT_THE_FIRST_FRAME,
+        AT_FRESH_FRAMES,
+        /** That of the changes, which are followed between pages, as the clients do. */
+        BETWEEN_CHANGES
+    }
+
+    private record Belief(long frame, SortedMap<Integer, String> copy) {}
+
+    private final NotesTruth truth;
+    private final Coverage coverage;
+    private final Dice dice;
+    private final SortedMap<Integer, String> copy = new TreeMap<>();
+    private final List<Belief> beliefs = new ArrayList<>();
+    private final List<String> wrongRefusals = new ArrayList<>();
+    private SimulatedCluster cluster;
+
+    /** Nothing is written to a restored cluster, so its later frames all have the rows of this one. */
+    private long restoredAt = Long.MAX_VALUE;
+
+    private long reached;
+    private int longestPauseMs;
+    private @Nullable String token;
+    private @Nullable String page;
+    private boolean wantsRows;
+    private Paging paging = Paging.BETWEEN_CHANGES;
+    private long lastPageFrame;
+
+    TableFollower(SimulatedCluster cluster, NotesTruth truth, Coverage coverage, Dice dice) {
+        this.cluster = cluster;
+        this.truth = truth;
+        this.coverage = coverage;
+        this.dice = dice;
+        this.longestPauseMs = dice.oneOf(50, 500, 5_000, 10_000);
+        beginAgain();
+    }
+
+    void start() {
+        cluster.timeline()
+                .after(dice.duration(10, wantsRows ? Math.min(500, longestPauseMs) : longestPauseMs), this::ask);
+    }
+
+    void hurry() {
+        longestPauseMs = 100;
+    }
+
+    /** Goes on with its copy and its token, which it is not told to be of another cluster. */
+    void turnTo(SimulatedCluster restored, long frame) {
+        cluster = restored;
+        restoredAt = frame;
+        reached = 0;
+        start();
+    }
+
+    boolean hasReached(long frame) {
+        return reached >= frame;
+    }
+
+    Stream<String> faults() {
+        return Stream.concat(
+                beliefs.stream()
+                        .map(belief -> truth.faultOf(belief.copy(), belief.frame()))
+                        .filter(Objects::nonNull),
+                wrongRefusals.stream());
+    }
+
+    private void ask() {
+        Machine machine = dice.pick(cluster.machines());
+        int steps = truth.deploymentSteps();
+        cluster.submitExport(
+                machine.node(),
+                (exports, done) -> {
+                    if (wantsRows) {
+                        exports.rows("notes", "notes", paging == Paging.AT_FRESH_FRAMES ? null : token, page, done);
+                    } else {
+                        exports.changes("notes", "notes", token, done);
+                    }
+                },
+                response -> {
+                    cluster.trace().note(() -> "a follower hears from " + machine.name() + ": " + describe(response));
+                    switch (response) {
+                        case Answer answer -> take(Json.parse(answer.json()));
+                        case Failure failure -> refused(failure, truth.hasHadTableSince(steps));
+                    }
+                    start();
+                });
+    }
+
+    private static String describe(Response response) {
+        return response instanceof Answer answer ? Json.parse(answer.json()).toString() : response.toString();
+    }
+
+    private void take(JsonNode answer) {
+        for (JsonNode row : answer.path(wantsRows ? "rows" : "changes")) {
+            if (row.has("deleted")) {
+                copy.remove(row.path("key").asInt());
+            } else {
+                copy.put(row.path("key").asInt(), row.path("value").toString());
+            }
+        }
+        long frame = answer.path("frame").asLong();
+        if (!wantsRows || token == null) {
+            token = answer.path("token").asText();
+        }
+        boolean exact = wantsRows ? paging != Paging.AT_FRESH_FRAMES : frame >= lastPageFrame;
+        if (wantsRows) {
+            lastPageFrame = Math.max(lastPageFrame, frame);
+            page = answer.path("next").textValue();
+        }
+        wantsRows = page != null && !(wantsRows && paging == Paging.BETWEEN_CHANGES);
+        if (exact && page == null) {
+            coverage.add("followed_copies_checked", 1);
+            reached = frame;
+            beliefs.add(new Belief(Math.min(frame, restoredAt), new TreeMap<>(copy)));
+        }
+    }
+
+    private void refused(Failure failure, boolean deployed) {
+        coverage.add("followers_told_" + failure.code().label(), 1);
+        switch (failure.code()) {
+            case BAD_TOKEN -> beginAgain();
+            case UNAVAILABLE, OVERLOADED, OUTCOME_UNKNOWN -> {}
+            case NOT_FOUND -> {
+                if (deployed) {
+                    wrongRefusals.add("a deployed table was denied: " + failure.message());
+                }
+            }
+            default -> wrongRefusals.add("a follower was told " + failure);
+        }
+    }
+
+    private void beginAgain() {
+        copy.clear();
+        token = null;
+        page = null;
+        wantsRows = true;
+        paging = dice.pick(List.of(Paging.values()));
+        lastPageFrame = 0;
+    }
+}

@@ -1,0 +1,183 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.host.StepCost;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.simulator.LinkFault;
+import dev.stillframe.simulator.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Five groups and a reader with no vote. A page reads twenty rows in each of four. */
+class FallbackBudgetTest {
+    private static final int GROUPS = 5;
+    private static final int READER = 3 * GROUPS;
+    private static final int VOTER = 2;
+    private static final byte[] JAR = TestJars.compile("""
+            @Application(name = "shop", services = {Front.class, A.class, B.class, C.class, D.class}) class Shop {}
+            @Service(name = "front") class Front {
+                static final Table<Integer, Integer> ROWS = Table.of("rows", Integer.class, Integer.class);
+                @Exposed public static int own(Read cx, int key) { return cx.get(ROWS, key).orElse(0); }
+                @Exposed public static int page(Read cx, int key) {
+                    for (int row = 20 * key; row < 20 * key + 20; row++) {
+                        cx.ask(A::get, row);
+                        cx.ask(B::get, row);
+                        cx.ask(C::get, row);
+                        cx.ask(D::get, row);
+                    }
+                    return key;
+                }
+            }
+            """ + part("A") + part("B") + part("C") + part("D"));
+
+    private final Stage stage =
+            new Stage(JAR, new Topology(GROUPS, 3).withReadersApart(1), Limits.DEFAULTS, 256 << 20, 1);
+    private final Machine reader = stage.cluster.machine(READER);
+    private int key;
+
+    FallbackBudgetTest() {
+        stage.runFor(2_000);
+    }
+
+    @Test
+    void p11AReaderThatTrailsSaysSoAndRefusesAtOnceWhatItWouldHaveToFetch() {
+        Set<Integer> unheard = stage.cluster.nodes(node -> node >= 3 && node < READER);
+        stage.cluster.network().add(LinkFault.cutOneWay(unheard, Set.of(READER)));
+        stage.runFor(1_500);
+        assertThat(reader.replica().isReady()).isFalse();
+        assertThat(gauge(reader, "feed_lag_ms")).isGreaterThan(1_000);
+
+        List<Stage.Reply> pages = flood(READER, "front.page", 500);
+
+        assertThat(pages.stream().filter(page -> page.code().equals("overloaded") && page.tookMicros() < 5_000))
+                .hasSizeGreaterThan(pages.size() * 9 / 10);
+        assertThat(stage.count(Counter.FALLBACKS_REFUSED)).isGreaterThan(pages.size() * 9L / 10);
+
+        stage.cluster.network().heal();
+        stage.runFor(1_000);
+        assertThat(reader.replica().isReady()).isTrue();
+        assertThat(flood(READER, "front.page", 200))
+                .extracting(Stage.Reply::code)
+                .containsOnly("ok");
+    }
+
+    @Test
+    void p11AVoterStandsInForReadersWithinABudgetAndFollowsFewGroups() {
+        reader.kill();
+
+        List<Stage.Reply> pages = flood(VOTER, "front.page", 2_000);
+
+        assertThat(pages).extracting(Stage.Reply::code).containsOnly("ok", "overloaded");
+        assertThat(pages.stream().filter(page -> page.code().equals("ok"))).hasSizeBetween(400, 5_000);
+        assertThat(pages).allMatch(page -> page.tookMicros() < 100_000);
+        assertThat(gauge(stage.cluster.machine(VOTER), "feed_groups")).isLessThanOrEqualTo(2);
+
+        reader.start();
+        flood(VOTER, "front.page", 2_000);
+        assertThat(flood(VOTER, "front.page", 200))
+                .extracting(Stage.Reply::code)
+                .containsOnly("ok");
+    }
+
+    @Test
+    void p11AVoterStandsInForFewReadsWhileTheGroupsAreSlowToAnswer() {
+        reader.kill();
+        slowTheOtherGroups();
+
+        List<Stage.Reply> pages = flood(VOTER, "front.page", 2_000);
+
+        assertThat(pages.stream().filter(page -> !page.code().equals("overloaded")))
+                .hasSizeBetween(20, 200);
+    }
+
+    @Test
+    void p8AFewReadsAreNotRefusedHoweverDearAColdVoterFindsThem() {
+        reader.kill();
+        stage.cluster.machine(VOTER).processor().priceSteps(_ -> new StepCost(10_000, 10_000));
+        slowTheOtherGroups();
+        List<Stage.Reply> pages = new ArrayList<>();
+
+        for (int i = 0; i < 60; i++) {
+            pages.add(stage.startRead(VOTER, "front.page", key++));
+            stage.runFor(50);
+        }
+
+        assertThat(pages).map(page -> stage.await(page).code()).containsOnly("ok");
+    }
+
+    @Test
+    void p8AVoterWhoseBudgetIsSpentStillAnswersReadsOfItsOwnGroup() {
+        reader.kill();
+        slowTheOtherGroups();
+        List<Stage.Reply> own = new ArrayList<>();
+
+        for (int ms = 0; ms < 500; ms++) {
+            for (int i = 0; i < 4; i++) {
+                stage.startRead(VOTER, "front.page", key++);
+                own.add(stage.startRead(VOTER, "front.own", key++));
+            }
+            stage.runFor(1);
+        }
+
+        own.forEach(stage::await);
+        assertThat(stage.count(Counter.FALLBACKS_REFUSED)).isGreaterThan(1_000);
+        assertThat(own).extracting(Stage.Reply::code).containsOnly("ok");
+    }
+
+    @Test
+    void p11ReadsThatWaitForAFrameAreFewEnoughToLookAtInEveryTurn() {
+        stage.cluster.isolate(node -> node == READER);
+        stage.runFor(3_000);
+        long most = 0;
+
+        for (int ms = 0; ms < 400; ms++) {
+            for (int i = 0; i < 10; i++) {
+                stage.startRead(READER, "front.page", key++);
+            }
+            stage.runFor(1);
+            most = Math.max(most, gauge(reader, "reads_awaiting_frames"));
+        }
+
+        assertThat(most).isBetween(1L, 1_024L);
+        assertThat(stage.read(VOTER, "front.page", 0, Consistency.FRESH, false).code())
+                .isEqualTo("ok");
+    }
+
+    private void slowTheOtherGroups() {
+        stage.cluster.network().add(LinkFault.lag(stage.cluster.nodes(node -> node >= 3), Set.of(VOTER), 60_000));
+    }
+
+    /** Sends five reads a millisecond, and waits for their answers. */
+    private List<Stage.Reply> flood(int node, String call, int millis) {
+        List<Stage.Reply> replies = new ArrayList<>();
+        for (int ms = 0; ms < millis; ms++) {
+            for (int i = 0; i < 5; i++) {
+                replies.add(stage.startRead(node, call, key++));
+            }
+            stage.runFor(1);
+        }
+        replies.forEach(stage::await);
+        return replies;
+    }
+
+    private static long gauge(Machine machine, String name) {
+        return machine.replica().status().gauges().get(name);
+    }
+
+    private static String part(String name) {
+        return "@Service(name = \"part" + name.toLowerCase(Locale.ROOT) + "\") class " + name + """
+                 {
+                    static final Table<Integer, Integer> ROWS = Table.of("rows", Integer.class, Integer.class);
+                    public static int get(Read cx, int key) { return cx.get(ROWS, key).orElse(1); }
+                }
+                """;
+    }
+}

@@ -1,0 +1,87 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.simulator.LinkFault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Eight groups of three, and three readers that all take pages. The one that suffers is also the feed's relay. */
+class FaultyReaderTest {
+    private static final int VICTIM = 24;
+
+    private static final byte[] JAR = TestJars.compile("""
+            @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
+
+            @Service(name = "front") class Front {
+                static final Table<Integer, Integer> LAST = Table.of("last", Integer.class, Integer.class);
+
+                @Exposed public static void set(Update cx, int value) { cx.put(LAST, 0, value); }
+
+                @Exposed public static int page(Read cx, int key) { return cx.get(LAST, key).orElse(0) + cx.call(Back::get, key); }
+            }
+
+            @Service(name = "back") class Back {
+                static final Table<Integer, Integer> ROWS = Table.of("rows", Integer.class, Integer.class);
+
+                public static int get(Read cx, int key) { return cx.get(ROWS, key).orElse(0); }
+            }
+            """);
+
+    private final Stage stage = new Stage(JAR, new Topology(8, 3).withReadersApart(3), Limits.DEFAULTS, 256 << 20, 1);
+    private final Set<Integer> others = stage.cluster.nodes(node -> node != VICTIM);
+
+    FaultyReaderTest() {
+        play(3_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hears late", "is heard late", "freezes", "is cut off"})
+    void theOtherReadersLoseNoPage(String fault) {
+        switch (fault) {
+            case "hears late" -> stage.cluster.network().add(LinkFault.lag(others, Set.of(VICTIM), 3_000_000));
+            case "is heard late" -> stage.cluster.network().add(LinkFault.lag(Set.of(VICTIM), others, 3_000_000));
+            case "freezes" -> stage.cluster.machine(VICTIM).pause();
+            default -> stage.cluster.network().add(LinkFault.cut(Set.of(VICTIM), others));
+        }
+        List<Stage.Reply> pages = play(5_000);
+
+        assertThat(pages).map(page -> stage.await(page).code()).containsOnly("ok");
+        assertThat(pages).map(Stage.Reply::tookMicros).allMatch(micros -> micros < 10_000);
+    }
+
+    @Test
+    void aReaderThatHearsNoAnswersSetsFewVotersRunningPages() {
+        stage.cluster.network().add(LinkFault.lag(others, Set.of(VICTIM), 3_000_000));
+        play(5_000);
+
+        assertThat(stage.cluster.machines().stream()
+                        .filter(machine -> machine.node() < VICTIM)
+                        .filter(voter -> voter.replica().counters().get(Counter.SUB_READS) > 0)
+                        .count())
+                .isBetween(1L, 6L);
+    }
+
+    /** Gives each reader a page every 5 ms, and returns those of the readers that are well. */
+    private List<Stage.Reply> play(int millis) {
+        List<Stage.Reply> pages = new ArrayList<>();
+        for (int step = 0; step < millis / 5; step++) {
+            if (step % 4 == 0) {
+                stage.startUpdate(VICTIM + step % 3, "front.set", step, null);
+            }
+            stage.startRead(VICTIM, "front.page", step);
+            pages.add(stage.startRead(VICTIM + 1, "front.page", step));
+            pages.add(stage.startRead(VICTIM + 2, "front.page", step));
+            stage.runFor(5);
+        }
+        return pages;
+    }
+}

@@ -1,0 +1,223 @@
+package dev.stillframe.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.updates.block.Fingerprint;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.history.Json;
+import dev.stillframe.simulator.scenario.Stage.Reply;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A key answers only its own call's retries, and takes no room that another service needs. */
+class IdempotencyKeysTest {
+    private static final long HEAP_BYTES = 32 << 20;
+    private static final Limits SMALL_ROOM = Limits.DEFAULTS.with(Limit.IDEMPOTENCY_HEAP_PERCENT, 1);
+    private static final long ROOM_BYTES = HEAP_BYTES / 100;
+
+    private static final byte[] JAR = TestJars.compile("""
+            @Application(name = "shop", services = {Till.class, A.class, B.class, C.class, D.class}) class Shop {}
+            @Service(name = "till") class Till {
+                static final Table<Integer, Integer> ROWS = Table.of("rows", Integer.class, Integer.class);
+
+                @Exposed(admin = true) public static String secret(Update cx, int unused) { return "1234"; }
+                @Exposed public static int add(Update cx, int key) {
+                    int count = cx.get(ROWS, key).orElse(0) + 1;
+                    cx.put(ROWS, key, count);
+                    return count;
+                }
+                @Exposed public static void remove(Update cx, int key) { cx.delete(ROWS, key); }
+            }
+            @Service(name = "a") class A { @Exposed public static int add(Update cx, int key) { return key; } }
+            @Service(name = "b") class B { @Exposed public static int add(Update cx, int key) { return key; } }
+            @Service(name = "c") class C { @Exposed public static int add(Update cx, int key) { return key; } }
+            @Service(name = "d") class D { @Exposed public static int add(Update cx, int key) { return key; } }
+            """);
+
+    private static final byte[] SHARDED_JAR = TestJars.compile("""
+            @Application(name = "bank", services = Accounts.class) class Bank {}
+            @Service(name = "accounts", shards = 2) class Accounts {
+                static final Table<String, Integer> COUNTS = Table.of("counts", String.class, Integer.class).shardedByKey();
+
+                @Exposed public static int add(Update cx, @ShardKey String name) {
+                    int count = cx.get(COUNTS, name).orElse(0) + 1;
+                    cx.put(COUNTS, name, count);
+                    return count;
+                }
+                @Exposed public static long id(Update cx) { return cx.newId(); }
+            }
+            """);
+
+    private Stage stage;
+    private int sent;
+
+    @Test
+    void aCallThatWasChosenToCollideIsRefused() {
+        stage = new Stage(JAR, 1);
+
+        List<Request> twoCallers = collision(n -> call("admin", "secret", n, "k"), n -> call("app", "add", n, "k"));
+        assertThat(outcome(twoCallers.getFirst())).isEqualTo("1234");
+        assertThat(outcome(twoCallers.getLast())).isEqualTo("bad_request");
+
+        List<Request> twoArguments = collision(n -> call("app", "add", n, "l"), n -> call("app", "add", -n, "l"));
+        assertThat(outcome(twoArguments.getFirst())).isEqualTo("1");
+        assertThat(outcome(twoArguments.getLast())).isEqualTo("bad_request");
+    }
+
+    @Test
+    void onlyTheSameCallersSameMethodIsARetry() {
+        stage = new Stage(JAR, 1);
+        assertThat(outcome(call("app", "add", 1, "k"))).isEqualTo("1");
+        stage.cluster.awaitLeader(0).drain();
+        stage.runFor(2_000);
+        stage.cluster.machines().forEach(machine -> machine.start());
+        stage.cluster.awaitReady();
+
+        assertThat(outcome(call("other", "add", 1, "k"))).isEqualTo("bad_request");
+        assertThat(outcome(call("app", "remove", 1, "k"))).isEqualTo("bad_request");
+        assertThat(outcome(call("app", "add", 1, "k"))).isEqualTo("1");
+        assertThat(outcome(call("app", "add", " 1 ", "k"))).isEqualTo("1");
+    }
+
+    @Test
+    void aKeyOfClusterVersionTwoOutlastsTheUpgrade() {
+        var old = new Topology(0, Version.FIRST, 1, 3, 3, new Topology(1, 3).seats());
+        stage = new Stage(JAR, old, Limits.DEFAULTS, HEAP_BYTES, 1);
+        assertThat(outcome(call("app", "add", 1, "old"))).isEqualTo("1");
+
+        Topology upgraded = NextEpoch.upgrade(old);
+        stage.cluster.begin(upgraded);
+        stage.cluster.machines().forEach(machine -> machine.hear(upgraded));
+        stage.runFor(500);
+
+        assertThat(outcome(call("app", "add", 1, "new"))).isEqualTo("2");
+        assertThat(outcome(call("app", "add", " 1", "old"))).isEqualTo("1");
+        assertThat(outcome(call("app", "add", " 1", "new"))).isEqualTo("2");
+        assertThat(outcome(call("app", "add", 2, "old"))).isEqualTo("bad_request");
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void aServiceThatFillsItsShareCanStillDeleteAndLeavesRoomForTheOthers() {
+        stage = new Stage(JAR, 1, SMALL_ROOM, HEAP_BYTES, 1);
+        assertThat(outcome(call("app", "add", -1, "first"))).isEqualTo("1");
+        burst("till");
+        assertThat(keyBytes()).isGreaterThan(ROOM_BYTES * 3 / 4);
+
+        assertThat(outcome(call("app", "add", -1, "first"))).isEqualTo("1");
+        assertThat(outcome(call("app", "remove", -1, "delete"))).isEqualTo("null");
+        assertThat(burst("a")).isGreaterThan(500);
+    }
+
+    @Test
+    void aQuietServiceHasRoomAfterEveryOtherHasHadABurst() {
+        stage = new Stage(JAR, 1, SMALL_ROOM, HEAP_BYTES, 1);
+        List.of("a", "b", "c", "d").forEach(this::burst);
+
+        for (int i = 1; i <= 10; i++) {
+            assertThat(outcome(call("app", "add", 0, "quiet " + i))).isEqualTo("" + i);
+        }
+        assertThat(keyBytes()).isLessThan(ROOM_BYTES);
+    }
+
+    @Test
+    void eachKeyGoesToOneShardThroughSplitsAndMergesAndKeepsItsTime() {
+        stage = new Stage(SHARDED_JAR, 1, Limits.DEFAULTS.with(Limit.IDEMPOTENCY_MS, 20_000), HEAP_BYTES, 1);
+        String id = stage.await(stage.startUpdate(0, "accounts-1.id", "{}", "unsharded"))
+                .outcome();
+        assertThat(addToEveryAccount()).containsOnly("1");
+        long before = keyBytes();
+        stage.runFor(8_000);
+
+        for (int shards : List.of(10, 2, 4, 2)) {
+            var command = new Command.ReshardService("accounts", shards);
+            stage.cluster.await(
+                    "the resharding",
+                    () -> stage.administer(0, 0, command)
+                            .body()
+                            .get("stage")
+                            .asText()
+                            .equals("done"));
+            stage.cluster.await("its end", () -> stage.warnings().isEmpty());
+
+            assertThat(addToEveryAccount()).containsOnly("1");
+            assertThat(stage.await(stage.startUpdate(0, "accounts-1.id", "{}", "unsharded"))
+                            .outcome())
+                    .isEqualTo(id);
+            assertThat(keyBytes()).isLessThan(before * 3 / 2);
+        }
+        stage.runFor(14_000);
+        assertThat(keyBytes()).isZero();
+        stage.assertUnharmed();
+    }
+
+    private List<String> addToEveryAccount() {
+        List<Reply> replies = IntStream.range(0, 1_500)
+                .mapToObj(n -> stage.startUpdate(0, "accounts.add", "'user " + n + "'", "key " + n))
+                .toList();
+        return replies.stream().map(reply -> stage.await(reply).outcome()).toList();
+    }
+
+    /** Sends updates with new keys until they are refused, and returns how many were not. */
+    private long burst(String service) {
+        for (long taken = 0; ; ) {
+            List<Reply> replies = IntStream.range(0, 50)
+                    .mapToObj(_ -> stage.startUpdate(0, service + ".add", ++sent, "burst " + sent))
+                    .toList();
+            replies.forEach(stage::await);
+            taken += replies.stream().filter(reply -> reply.code().equals("ok")).count();
+            if (!replies.getLast().code().equals("ok")) {
+                assertThat(replies.getLast().message()).startsWith(service + " holds too many idempotency keys");
+                return taken;
+            }
+        }
+    }
+
+    private long keyBytes() {
+        return stage.cluster.awaitLeader(0).replica().status().gauges().get("idempotency_bytes");
+    }
+
+    /** One call of each kind, which release 0.2.0 took for the same. */
+    private static List<Request> collision(IntFunction<Request> one, IntFunction<Request> other) {
+        Map<Integer, Request> seen = new HashMap<>();
+        for (int n = 1; ; n++) {
+            seen.put(shortHash(one.apply(n)), one.apply(n));
+            Request match = seen.get(shortHash(other.apply(n)));
+            if (match != null) {
+                return List.of(match, other.apply(n));
+            }
+        }
+    }
+
+    private static int shortHash(Request request) {
+        return (int) Fingerprint.hash(Fingerprint.UNSALTED, request, request.argument());
+    }
+
+    private static Request call(String caller, String method, Object argument, String key) {
+        byte[] json = argument.toString().getBytes(UTF_8);
+        boolean admin = caller.equals("admin");
+        return new Request(true, "till", method, json, null, 0, Consistency.FRAME, key, false, false, caller, admin);
+    }
+
+    private String outcome(Request request) {
+        return switch (stage.cluster.call(0, request)) {
+            case Answer answer -> Json.parse(answer.json()).get("result").asText();
+            case Failure failure -> failure.code().label();
+        };
+    }
+}

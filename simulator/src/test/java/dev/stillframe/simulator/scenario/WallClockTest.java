@@ -1,0 +1,243 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.simulator.LinkFault;
+import dev.stillframe.simulator.Machine;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** What wrong wall clocks do to {@code cx.now()} and to timers. */
+class WallClockTest {
+    private static final long HOUR_MICROS = 3_600_000_000L;
+    private static final long TOLERANCE_MS = 600;
+    private static final byte[] JAR = TestJars.compile("""
+            @Application(name = "watch", services = {Near.class, Far.class}) class Watch {}
+            @Service(name = "near") class Near {
+                static final Table<Integer, Integer> RUNG = Table.of("rung", Integer.class, Integer.class);
+                @Exposed public static long see(Read cx, int unused) { return cx.now().toEpochMilli(); }
+                @Exposed public static long relay(Read cx, int unused) { return cx.call(Far::see, 0); }
+                @Exposed public static long touch(Update cx, int calls) {
+                    if (calls > 0) { cx.call(Far::see, 0); }
+                    return cx.now().toEpochMilli();
+                }
+                @Exposed public static long set(Update cx, int millis) {
+                    return cx.sendAt(cx.now().plusMillis(millis), Near::ring, millis);
+                }
+                public static void ring(Update cx, int millis) { cx.put(RUNG, millis, 1); }
+                @Exposed public static boolean rang(Read cx, int millis) { return cx.get(RUNG, millis).isPresent(); }
+            }
+            @Service(name = "far") class Far {
+                public static long see(Read cx, int unused) { return cx.now().toEpochMilli(); }
+            }
+            """);
+
+    private Stage stage;
+
+    @Test
+    void noMinoritySetsTheTimeThroughRestartsAndJumps() {
+        for (int seed = 1; seed <= 12; seed++) {
+            var random = new SplittableRandom(seed);
+            int replicas = seed % 4 == 0 ? 5 : 3;
+            begin(new Topology(1 + seed % 2, replicas).withReadersApart(seed % 3 == 0 ? 1 : 0), seed);
+            stage.update(0, "near.set", 3_600_000);
+            for (int round = 0; round < 4; round++) {
+                boolean restart = random.nextBoolean();
+                if (restart) {
+                    machines().forEach(Machine::kill);
+                    stage.runFor(random.nextInt(60_000));
+                }
+                int first = random.nextInt(replicas);
+                long errorMicros = (random.nextInt(3) == 0 ? -8 : 8) * HOUR_MICROS;
+                machines().forEach(machine -> machine.clocks().misset(0));
+                for (int group : stage.cluster.topology().groupNumbers()) {
+                    for (int i = 0; i < replicas / 2; i++) {
+                        stage.cluster
+                                .group(group)
+                                .get((first + i) % replicas)
+                                .clocks()
+                                .misset(errorMicros);
+                    }
+                }
+                machines().forEach(Machine::start);
+                stage.cluster.awaitReady();
+                assertRightTime();
+                stage.runFor(1_500);
+                assertRightTime();
+                assertThat(stage.read(0, "near.rang", 3_600_000).outcome()).isEqualTo("false");
+                assertThat(stage.warnings()).anyMatch(text -> text.matches("the wall clock of .* is 28(799|800) s .*"));
+            }
+            assertTimersAreOnTime();
+        }
+    }
+
+    @Test
+    void aTimeThatAMajorityPutAheadComesRightAndStaysSo() {
+        begin(new Topology(2, 3).withReadersApart(1), 1);
+        restartWithAllClocksAt(8 * HOUR_MICROS);
+        long frame = stage.update(0, "near.touch", 0).body().get("frame").asLong();
+
+        machines().forEach(machine -> machine.clocks().misset(0));
+        stage.runFor(2_000);
+        assertRightTime();
+        restartWithAllClocksAt(0);
+
+        assertRightTime();
+        assertTimersAreOnTime();
+        assertThat(stage.update(0, "near.touch", 0).body().get("frame").asLong())
+                .isBetween(frame, frame + HOUR_MICROS);
+        assertThat(stage.warnings()).isEmpty();
+    }
+
+    @Test
+    void anotherGroupsWrongMajorityMovesNoTimeHere() {
+        begin(new Topology(2, 3), 1);
+        stage.update(0, "near.set", 3_600_000);
+        int near = stage.cluster.machine(0).replica().status().services().get("near");
+        List<Machine> others = stage.cluster.group(1 - near);
+        var cut = LinkFault.cut(
+                stage.cluster.nodes(node -> node / 3 == near), stage.cluster.nodes(node -> node / 3 != near));
+        stage.cluster.network().add(cut);
+        others.forEach(Machine::kill);
+        others.forEach(machine -> machine.clocks().misset(8 * HOUR_MICROS));
+        others.forEach(Machine::start);
+        stage.runFor(3_000);
+        stage.cluster.network().heal();
+        stage.runFor(2_000);
+
+        assertRight(stage.update(3 * near, "near.touch", 0));
+        assertThat(stage.read(0, "near.rang", 3_600_000).outcome()).isEqualTo("false");
+    }
+
+    @Test
+    void withOneNodeDownAndOneAheadNoTimerIsEarlyAndTheDoubtIsShown() {
+        for (int wrong = 0; wrong < 2; wrong++) {
+            begin(new Topology(1, 3), 1);
+            stage.update(0, "near.set", 3_600_000);
+            Machine leader = stage.cluster.awaitLeader(0);
+            int door = (leader.node() + 1 + wrong) % 3;
+            stage.cluster.machine(door).clocks().misset(8 * HOUR_MICROS);
+            leader.kill();
+            stage.runFor(4_000);
+
+            assertRight(stage.update(door, "near.touch", 0));
+            assertThat(stage.read(door, "near.rang", 3_600_000).outcome()).isEqualTo("false");
+            assertThat(stage.warnings()).anyMatch(text -> text.startsWith("no majority of wall clocks agrees"));
+        }
+    }
+
+    @Test
+    void aGroupOfOneGoesByTheOtherGroups() {
+        begin(new Topology(3, 1), 1);
+        stage.update(0, "near.set", 3_600_000);
+        int near = stage.cluster.machine(0).replica().status().services().get("near");
+        stage.cluster.machine(near).clocks().misset(8 * HOUR_MICROS);
+        stage.runFor(2_500);
+        assertRightTime();
+        machines().forEach(Machine::kill);
+        machines().forEach(Machine::start);
+        stage.cluster.awaitReady();
+
+        assertRightTime();
+        assertThat(stage.read(0, "near.rang", 3_600_000).outcome()).isEqualTo("false");
+    }
+
+    @Test
+    void oneFastClockMakesNoTimerEarlyAndNeverTurnsTheTimeBack() {
+        begin(new Topology(1, 3), 1);
+        stage.cluster.awaitLeader(0).clocks().drift(10_000);
+        long dueMs = trueMs() + 20_000;
+        stage.update(0, "near.set", 20_000);
+        long last = 0;
+        for (int i = 0; i < 600; i++) {
+            long now = stage.update(0, "near.touch", 0).result().asLong();
+            assertThat(now).isGreaterThanOrEqualTo(last).isCloseTo(trueMs(), within(TOLERANCE_MS));
+            last = now;
+            stage.runFor(50);
+            if (stage.read(0, "near.rang", 20_000).result().asBoolean()) {
+                assertThat(trueMs()).isGreaterThan(dueMs - 20);
+            }
+        }
+        assertThat(stage.read(0, "near.rang", 20_000).outcome()).isEqualTo("true");
+    }
+
+    @Test
+    void aLeaderWhoseClocksLeapBetweenPollsFiresNoTimerEarly() {
+        for (int replicas : List.of(1, 3, 5)) {
+            begin(new Topology(1, replicas), 1);
+            for (int millis = 600; millis < 606; millis++) {
+                long dueMs = stage.update(0, "near.touch", 0).result().asLong() + millis;
+                stage.update(0, "near.set", millis);
+                Machine leader = stage.cluster.awaitLeader(0);
+                stage.runFor(dueMs - trueMs() - 100);
+                leader.clocks().gain(90_000);
+                leader.clocks().misset(replicas == 1 ? 0 : 90_000);
+                stage.runFor(80);
+                assertThat(stage.read(0, "near.rang", millis).outcome()).isEqualTo("false");
+                stage.runFor(400);
+                assertThat(stage.read(0, "near.rang", millis).outcome()).isEqualTo("true");
+                leader.clocks().misset(0);
+            }
+        }
+    }
+
+    @Test
+    void aGroupOfOneThatHearsNoOtherDoesNotRunAheadWithItsMonotonicClock() {
+        begin(new Topology(3, 1), 1);
+        int near = stage.cluster.machine(0).replica().status().services().get("near");
+        stage.cluster.isolate(node -> node == near);
+        stage.runFor(1_500);
+
+        for (int i = 0; i < 10; i++) {
+            stage.cluster.machine(near).clocks().gain(200_000);
+            stage.runFor(500);
+            assertRight(stage.update(near, "near.touch", 0));
+        }
+    }
+
+    private void begin(Topology topology, long seed) {
+        stage = new Stage(JAR, topology, Limits.DEFAULTS, 256 << 20, seed);
+    }
+
+    private List<Machine> machines() {
+        return stage.cluster.machines();
+    }
+
+    private void restartWithAllClocksAt(long errorMicros) {
+        machines().forEach(Machine::kill);
+        machines().forEach(machine -> machine.clocks().misset(errorMicros));
+        machines().forEach(Machine::start);
+        stage.cluster.awaitReady();
+    }
+
+    private void assertRightTime() {
+        assertRight(stage.update(0, "near.touch", 0));
+        assertRight(stage.update(0, "near.touch", 1));
+        for (Machine machine : machines()) {
+            assertRight(stage.read(machine.node(), "near.see", 0, Consistency.FRESH, false));
+            assertRight(stage.read(machine.node(), "near.relay", 0, Consistency.FRESH, true));
+        }
+    }
+
+    private void assertRight(Stage.Reply time) {
+        assertThat(time.result().asLong()).isCloseTo(trueMs(), within(TOLERANCE_MS));
+    }
+
+    private void assertTimersAreOnTime() {
+        stage.update(0, "near.set", 2_000);
+        stage.runFor(1_700);
+        assertThat(stage.read(0, "near.rang", 2_000).outcome()).isEqualTo("false");
+        stage.runFor(800);
+        assertThat(stage.read(0, "near.rang", 2_000).outcome()).isEqualTo("true");
+    }
+
+    private long trueMs() {
+        return stage.cluster.machine(0).clocks().trueWallMicros() / 1000;
+    }
+}
