@@ -12,14 +12,17 @@ import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three groups and two readers with no vote. Clients come in by a voter of the first group, the door. */
 class ReadRoutesTest {
     private static final int DOOR = 1;
-    private static final Set<Integer> READERS = Set.of(9, 10);
+    private static final Set<Integer> READERS = new TreeSet<>(List.of(9, 10));
     private static final String SOURCE = """
             @Application(name = "shop", services = {Front.class, Stock.class, Tax.class}) class Shop {}
 
@@ -54,13 +57,21 @@ class ReadRoutesTest {
             """;
     private static final byte[] JAR = TestJars.compile(SOURCE);
 
-    private final Stage stage = new Stage(JAR, new Topology(3, 3).withReadersApart(2), Limits.DEFAULTS, 256 << 20, 1);
+    private final Stage stage = stage(1);
     private final SimulatedCluster cluster = stage.cluster;
 
     @BeforeEach
     void stock() {
+        stock(stage, READERS);
+    }
+
+    private static Stage stage(long seed) {
+        return new Stage(JAR, new Topology(3, 3).withReadersApart(2), Limits.DEFAULTS, 256 << 20, seed);
+    }
+
+    private static void stock(Stage stage, Iterable<Integer> readers) {
         stage.update(DOOR, "stock.set", 1).result();
-        READERS.forEach(reader -> stage.repeat(reader, "front.page", "{}", "11"));
+        readers.forEach(reader -> stage.repeat(reader, "front.page", "{}", "11"));
     }
 
     @Test
@@ -74,16 +85,23 @@ class ReadRoutesTest {
         assertThat(pages).allMatch(page -> page.tookMicros() < 2_000);
     }
 
-    @Test
-    void aVoterLeavesPagesToTheReadersAndSpreadsABurstOverThem() {
-        long before = callsRunOn(9) + callsRunOn(10);
-        long first = callsRunOn(9);
+    /** The order in which the readers were warmed, and the seed, decide in which batches the burst leaves. */
+    @ParameterizedTest
+    @CsvSource({"9, 10", "10, 9"})
+    void aVoterLeavesPagesToTheReadersAndSpreadsABurstOverThem(int warmedFirst, int warmedSecond) {
+        for (int seed = 1; seed <= 8; seed++) {
+            Stage own = stage(seed);
+            stock(own, List.of(warmedFirst, warmedSecond));
+            long before = callsRunOn(own, 9) + callsRunOn(own, 10);
+            long first = callsRunOn(own, 9);
 
-        answered(start(DOOR, "front.page", 100), "11");
+            List<Stage.Reply> burst = start(own, DOOR, "front.page", 100);
 
-        assertThat(callsRunOn(DOOR)).isZero();
-        assertThat(callsRunOn(9) + callsRunOn(10) - before).isEqualTo(100);
-        assertThat(callsRunOn(9) - first).isBetween(30L, 70L);
+            assertThat(burst).map(reply -> own.await(reply).outcome()).containsOnly("11");
+            assertThat(callsRunOn(own, DOOR)).isZero();
+            assertThat(callsRunOn(own, 9) + callsRunOn(own, 10) - before).isEqualTo(100);
+            assertThat(callsRunOn(own, 9) - first).as("seed %d", seed).isBetween(30L, 70L);
+        }
     }
 
     @Test
@@ -219,6 +237,10 @@ class ReadRoutesTest {
     }
 
     private List<Stage.Reply> start(int node, String call, int reads) {
+        return start(stage, node, call, reads);
+    }
+
+    private static List<Stage.Reply> start(Stage stage, int node, String call, int reads) {
         return IntStream.range(0, reads)
                 .mapToObj(_ -> stage.startRead(node, call, "{}"))
                 .toList();
@@ -230,6 +252,10 @@ class ReadRoutesTest {
     }
 
     private long callsRunOn(int node) {
-        return cluster.machine(node).replica().status().serviceCalls().getOrDefault("tax", 0L);
+        return callsRunOn(stage, node);
+    }
+
+    private static long callsRunOn(Stage stage, int node) {
+        return stage.cluster.machine(node).replica().status().serviceCalls().getOrDefault("tax", 0L);
     }
 }

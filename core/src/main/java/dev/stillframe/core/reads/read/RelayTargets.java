@@ -37,7 +37,10 @@ final class RelayTargets {
     /** How long a node that has declined is left alone, and how often a silent one is asked for a sign of life. */
     private static final long REST_MICROS = 100_000;
 
-    /** Keeping to one reader makes batches large, so another must have this much less under way to be preferred. */
+    /**
+     * Keeping to one reader saves a batch, so another must have this much less under way to be preferred. That ends once it
+     * gets a batch in this turn anyway.
+     */
     private static final int LOYALTY = 8;
 
     private static final int MOST_READERS = 2;
@@ -49,6 +52,7 @@ final class RelayTargets {
 
     private final Node node;
     private final int[] underWay;
+    private final long[] givenWorkAt;
     private final long[] restsUntil;
 
     /** The silent readers that some work would have gone to. */
@@ -69,6 +73,7 @@ final class RelayTargets {
     RelayTargets(Node node) {
         this.node = node;
         this.underWay = new int[node.settings().nodeRoom()];
+        this.givenWorkAt = new long[underWay.length];
         this.declines = new int[underWay.length];
         this.doubtedAt = new long[underWay.length];
         this.restsUntil = new long[underWay.length];
@@ -104,6 +109,7 @@ final class RelayTargets {
     void count(int target, int more) {
         if (target != Topology.NO_NODE) {
             underWay[target] += more;
+            givenWorkAt[target] = more > 0 ? node.now() : givenWorkAt[target];
         }
     }
 
@@ -164,7 +170,7 @@ final class RelayTargets {
             }
             if (!node.peers().isWell(reader)) {
                 missed.set(reader);
-            } else if (best == Topology.NO_NODE || underWay[reader] + LOYALTY <= underWay[best]) {
+            } else if (best == Topology.NO_NODE || underWay[reader] + handicapOf(reader) <= underWay[best]) {
                 best = reader;
             }
         }
@@ -172,6 +178,10 @@ final class RelayTargets {
             readersRestUntil = node.now() + REST_MICROS / 4;
         }
         return best;
+    }
+
+    private int handicapOf(int reader) {
+        return givenWorkAt[reader] == node.now() ? 1 : LOYALTY;
     }
 
     /**
