@@ -177,6 +177,11 @@ public final class Program {
         Meter.current().halt();
     }
 
+    /** If the innermost run is halted, throws an error that must be left to reach {@link ServiceMethod#run}. */
+    public void proceed() {
+        Meter.current().proceed();
+    }
+
     /**
      * Does work that may run service code, such as decoding records with constructors of their own. A run that is under
      * way is not charged for it.

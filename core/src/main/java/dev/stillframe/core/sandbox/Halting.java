@@ -21,8 +21,8 @@ import org.objectweb.asm.tree.VarInsnNode;
 /**
  * Makes halted code return at once, past its {@code catch} and {@code finally} blocks.
  *
- * <p>This is the fast way out, not the guarantee. Code that slips past these tests runs only to its next call, loop or
- * handler, where the meter throws, and its result is discarded.
+ * <p>This is the fast way out, not the guarantee. Code that slips past these tests runs only to its next method, loop,
+ * handler or call of the platform, where the meter throws, and its result is discarded.
  */
 final class Halting {
     private static final Set<String> PLATFORM =

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A method never waits on a thread. When it needs something that has not arrived, the run is {@linkplain #halt
  * halted}, and the method runs again from its start once it has. Methods are deterministic, so each run asks for the
  * same things in the same order.
+ *
+ * <p>Halted code that the JDK has called returns zeros, and its caller may go on with them. So whatever the code asks for
+ * first {@linkplain #proceed tests} for a halt, once its arguments have been converted, which can run that code too.
  */
 public abstract class Run {
     private static final int MOST_LOG_LINES = 100;
@@ -130,6 +133,7 @@ public abstract class Run {
     }
 
     public final void log(String line) {
+        proceed();
         if (logged == null) {
             logged = new ArrayList<>();
         }
@@ -143,6 +147,11 @@ public abstract class Run {
     protected final <T> T halt() {
         shard.program().halt();
         return null;
+    }
+
+    /** Unwinds a run that has been halted. */
+    protected final void proceed() {
+        shard.program().proceed();
     }
 
     protected final boolean hasLogged() {

@@ -218,7 +218,9 @@ final class ReadRun extends Run implements Read, Call.Asker {
     @Override
     public <K, V> Optional<V> get(Table<K, V> table, K key) {
         TableType type = Tables.own(shard, table);
-        Decoder row = tree.lookups.row(call, Tables.writeKey(shard, type, key, host.key));
+        Encoder written = Tables.writeKey(shard, type, key, host.key);
+        proceed();
+        Decoder row = tree.lookups.row(call, written);
         if (row == null) {
             return haltFor(null, shard.group());
         }
@@ -237,6 +239,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
 
     @Override
     protected List<? extends Row<?, ?>> scan(TableType table, Range range) {
+        proceed();
         long maxBytes = chain.terms.budget().bytes();
         Range affordable = range.affordable(host.limits.get(Limit.ALLOCATION_BYTES));
         Lesson lesson = call.notes().lesson;
@@ -266,6 +269,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
         Object admitted = read.argument().passesAsItIs(argument, host.mostValueBytes)
                 ? argument
                 : admit(read.argument(), argument);
+        proceed();
         Call earlier = lastCallee == null ? call.firstCallee : lastCallee.nextSibling;
         if (earlier != null && chain.isRunning()) {
             lastCallee = earlier;
@@ -315,6 +319,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
 
     @Override
     public Instant now() {
+        proceed();
         Decoder row = tree.lookups.row(call, new Encoder().raw(Skew.key()));
         if (row == null) {
             return haltFor(null, shard.group());
@@ -336,6 +341,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
     /** As this run's release reads it, and out of any other run's reach. */
     @Override
     public Object resultOf(Call callee) {
+        proceed();
         if (!callee.isFinished()) {
             return haltFor(callee, callee.group());
         }
@@ -360,6 +366,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
     @Override
     @SuppressWarnings("TypeParameterUnusedInFormals")
     public <T> T haltFor(@Nullable Awaited callees, int group) {
+        proceed();
         // A replicated read waits for each callee wherever it runs.
         boolean wouldHelp = callees == null || chain.extras.gate() == null;
         if (call.waitFor(callees, group) > MOST_WAITS && wouldHelp && !tree.hasMovedHere(call)) {
@@ -411,6 +418,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
             if (!e.isTooLarge()) {
                 throw e;
             }
+            proceed();
             tree.refuseOver(Limit.VALUE_BYTES, call);
             return null;
         }

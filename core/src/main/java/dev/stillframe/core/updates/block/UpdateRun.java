@@ -118,7 +118,7 @@ final class UpdateRun extends Run implements Update {
     @Override
     public <K, V> Optional<V> get(Table<K, V> table, K key) {
         TableType type = Tables.own(shard, table);
-        byte[] value = transaction.get(Tables.keyOf(shard, type, key));
+        byte[] value = transaction.get(keyOf(type, key));
         if (!isWithinLimits()) {
             return halt();
         }
@@ -127,6 +127,7 @@ final class UpdateRun extends Run implements Update {
 
     @Override
     protected List<? extends Row<?, ?>> scan(TableType table, Range range) {
+        proceed();
         long maxBytes = limits.get(Limit.ALLOCATION_BYTES);
         List<Entry> rows = transaction.scan(range.affordable(maxBytes), maxBytes);
         return isWithinLimits() ? kept.noteRows(table, Tables.decode(table, rows), rows) : halt();
@@ -135,7 +136,7 @@ final class UpdateRun extends Run implements Update {
     @Override
     public <K, V> void put(Table<K, V> table, K key, V value) {
         TableType type = Tables.own(shard, table);
-        byte[] row = Tables.keyOf(shard, type, key);
+        byte[] row = keyOf(type, key);
         String foreign = whyNotWritten(type, key);
         if (foreign != null) {
             throw new IllegalArgumentException(foreign);
@@ -149,7 +150,7 @@ final class UpdateRun extends Run implements Update {
     @Override
     public <K, V> void delete(Table<K, V> table, K key) {
         TableType type = Tables.own(shard, table);
-        byte[] row = Tables.keyOf(shard, type, key);
+        byte[] row = keyOf(type, key);
         String foreign = whyNotWritten(type, key);
         // A row that is here can always be deleted, which is how one in the wrong shard is cleared away.
         if (foreign != null && transaction.get(row) == null) {
@@ -158,6 +159,12 @@ final class UpdateRun extends Run implements Update {
         kept.noteDelete(type, row);
         transaction.delete(row);
         haltIfRefused();
+    }
+
+    private byte[] keyOf(TableType table, Object key) {
+        byte[] row = Tables.keyOf(shard, table, key);
+        proceed();
+        return row;
     }
 
     private @Nullable String whyNotWritten(TableType table, Object key) {
@@ -215,6 +222,7 @@ final class UpdateRun extends Run implements Update {
 
     @Override
     public boolean cancel(long timer) {
+        proceed();
         boolean waiting = TimerSorting.cancel(transaction, shard, timer);
         haltIfRefused();
         return waiting;
@@ -222,11 +230,13 @@ final class UpdateRun extends Run implements Update {
 
     @Override
     public long newId() {
+        proceed();
         return transaction.nextId(shard.group(), topology);
     }
 
     @Override
     public Instant now() {
+        proceed();
         return instantOf(time);
     }
 
@@ -258,6 +268,7 @@ final class UpdateRun extends Run implements Update {
     }
 
     private @Nullable Object readAnswer(ServiceMethod read, byte[] bytes) {
+        proceed();
         try {
             return kept.readAnswer(read.result(), bytes);
         } catch (UnknownNameException e) {
@@ -330,7 +341,9 @@ final class UpdateRun extends Run implements Update {
     }
 
     private byte[] encode(Codec codec, @Nullable Object value) {
-        return withinLimit(codec.weigh(value) == Codec.SATURATED ? null : codec.toBytes(value));
+        byte[] bytes = codec.weigh(value) == Codec.SATURATED ? null : codec.toBytes(value);
+        proceed();
+        return withinLimit(bytes);
     }
 
     private byte[] withinLimit(byte @Nullable [] bytes) {
