@@ -116,13 +116,7 @@ final class ProgramLoader {
         for (Declaration service : services) {
             for (Signature signature : service.methods()) {
                 if (names(link, signature.method())) {
-                    // A shard changes version at one height, so it never reads itself across two.
-                    boolean withinOneShard = service.shards() == 1
-                            && signature.kind() == Kind.READ
-                            && link.site().className().equals(link.className());
-                    if (!withinOneShard) {
-                        linked.add(signature);
-                    }
+                    linked.add(signature);
                     return;
                 }
             }

@@ -7,6 +7,7 @@ import dev.stillframe.api.ReadsOwnService;
 import dev.stillframe.api.Recursive;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
+import dev.stillframe.core.codec.Evolution;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.UnsupportedTypeException;
 import dev.stillframe.core.sandbox.Entry;
@@ -159,6 +160,12 @@ public final class ServiceMethod {
     /** For the value in a callback's outcome. */
     public Codec reply() {
         return reply;
+    }
+
+    /** Whether this callback can read what a handler returns. Java lets it name a supertype, whose bytes differ. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean takesResultOf(ServiceMethod handler) {
+        return reply == handler.result || Evolution.readsAll(reply, handler.result);
     }
 
     /** Null unless it is an update that can take a bulk load. */

@@ -1,6 +1,7 @@
 package dev.stillframe.core.app;
 
 import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.Evolution;
 import dev.stillframe.core.codec.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,12 +62,12 @@ final class Upgrade {
             TableType stored = old.counterpartOf(table);
             if (stored != null) {
                 refuse(table, "cannot read stored keys", unreadable(table.key(), stored.key()));
-                refuse(table, "cannot read stored values", unreadable(next.program(), table.value(), stored.value()));
+                refuse(table, "cannot read stored values", unreadable(table, stored));
             }
         }
         List<TableType> removed = old.tablesMissingFrom(next);
         List<TableType> added = next.tablesMissingFrom(old);
-        if (!removed.isEmpty() && !added.isEmpty()) {
+        if (!rollback && !removed.isEmpty() && !added.isEmpty()) {
             refuse(
                     old,
                     "removes the tables " + namesOf(removed) + " and adds " + namesOf(added)
@@ -118,11 +119,23 @@ final class Upgrade {
     }
 
     private List<String> unreadable(Function<ServiceMethod, Codec> part, ServiceMethod writer, ServiceMethod reader) {
-        return unreadable(reader.service().program(), part.apply(reader), part.apply(writer));
+        Codec reading = part.apply(reader);
+        Codec writing = part.apply(writer);
+        return unreadable(reader.service().program(), reading, writing, reading.conflictsWith(writing));
     }
 
-    private List<String> unreadable(Program program, Codec reader, Codec writer) {
-        List<String> conflicts = reader.conflictsWith(writer);
+    /** A rollback may trade one field for another. Whether that is a rename, the rows' {@link TypeHistory} tells. */
+    private List<String> unreadable(TableType reader, TableType writer) {
+        return unreadable(
+                reader.service().program(),
+                reader.value(),
+                writer.value(),
+                rollback && fenced
+                        ? Evolution.retypings(reader.value(), writer.value())
+                        : reader.value().conflictsWith(writer.value()));
+    }
+
+    private List<String> unreadable(Program program, Codec reader, Codec writer, List<String> conflicts) {
         if (!conflicts.isEmpty()) {
             return conflicts;
         }

@@ -13,6 +13,7 @@ final class Comparison {
     private final List<Change> changes = new ArrayList<>();
     private final List<String> reasons = new ArrayList<>();
     private final List<String> conflicts = new ArrayList<>();
+    private final List<String> renames = new ArrayList<>();
     private final Set<List<Codec>> compared = new HashSet<>();
 
     static Comparison of(Codec reader, Codec writer) {
@@ -30,9 +31,28 @@ final class Comparison {
     boolean sameKind(Codec reader, Codec writer, String path) {
         boolean same = reader.kind.equals(writer.kind);
         if (!same) {
-            report(path, "the type changed from " + writer.kind + " to " + reader.kind);
+            report(path, retyping(writer.kind, reader.kind));
         }
         return same;
+    }
+
+    static String retyping(String from, String to) {
+        return "the type changed from " + from + " to " + to;
+    }
+
+    static String renaming(List<String> removed, List<String> added) {
+        return "removing " + removed + " while adding " + added + " looks like a rename, which would lose the data;"
+                + " if it is not one, add in one version and remove in the next";
+    }
+
+    void reportRename(String path, List<String> removed, List<String> added) {
+        report(path, renaming(removed, added));
+        renames.add(reasons.getLast());
+    }
+
+    /** The conflicts, less those that may be two unrelated changes. */
+    List<String> retypings() {
+        return conflicts.stream().filter(reason -> !renames.contains(reason)).toList();
     }
 
     void report(String path, String reason) {

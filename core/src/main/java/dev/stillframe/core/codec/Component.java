@@ -22,9 +22,12 @@ record Component(
     static final int TAG_BYTES = 3;
 
     static Component of(int index, String name, Codec codec) {
-        long hash = KeyCodec.fnv1a((name + ":" + codec.kind).getBytes(StandardCharsets.UTF_8));
-        int tag = (int) (hash ^ hash >>> 24 ^ hash >>> 48) & 0xFF_FFFF;
-        return new Component(index, name, tag, codec, codec.absent());
+        return new Component(index, name, tagOf(name, codec.kind), codec, codec.absent());
+    }
+
+    static int tagOf(String name, String kind) {
+        long hash = KeyCodec.fnv1a((name + ":" + kind).getBytes(StandardCharsets.UTF_8));
+        return (int) (hash ^ hash >>> 24 ^ hash >>> 48) & 0xFF_FFFF;
     }
 
     /** Writes the tag and the value, or nothing if a reader would take this very value for a missing one. */

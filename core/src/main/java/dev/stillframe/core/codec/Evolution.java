@@ -3,7 +3,9 @@ package dev.stillframe.core.codec;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** What a {@link Comparison} of two versions of a type cannot see: constructors, and the data of earlier versions. */
 public final class Evolution {
     private final Predicate<Class<?>> hasOwnConstructor;
+    private final Map<Codec, Boolean> constructing = new ConcurrentHashMap<>();
 
     /** @param hasOwnConstructor whether a record's constructor does more than keep its arguments */
     public Evolution(Predicate<Class<?>> hasOwnConstructor) {
@@ -19,18 +22,32 @@ public final class Evolution {
     }
 
     /**
-     * Whether a reader could fail on bytes that another version reads, although their comparison found nothing. It may
-     * run a constructor, or read a field that the other skips, in which a still older version left other constants.
+     * Whether a reader could fail on bytes that another version reads, or misread them, although their comparison found
+     * nothing. It may run a constructor, or read a part that the other skips, and that a still older version wrote.
      */
     public boolean mayRefuse(Codec reader, Codec other) {
-        return holds(reader, this::runsConstructor)
-                || Comparison.of(reader, other).changes().stream()
-                        .flatMap(change -> change.added().stream())
-                        .anyMatch(field -> holds(field.codec(), Evolution::canBeMisread));
+        return runsConstructors(reader) || !TypeShape.of(reader).equals(TypeShape.of(other));
+    }
+
+    /** Whether reading a value can run service code. Any thread may ask. */
+    public boolean runsConstructors(Codec codec) {
+        return constructing.computeIfAbsent(codec, _ -> holds(codec, this::runsConstructor));
+    }
+
+    /** Whether one type reads all of another's values as they are. A box reads its primitive. */
+    public static boolean readsAll(Codec reader, Codec writer) {
+        return writer.isPrimitive()
+                ? reader.type == writer.type
+                : reader.cannotRead(writer).isEmpty();
+    }
+
+    /** {@link Codec#conflictsWith}, less the fields that were removed while others were added. */
+    public static List<String> retypings(Codec reader, Codec writer) {
+        return Comparison.of(reader, writer).retypings();
     }
 
     public boolean mayRefuse(KeyCodec reader) {
-        return holds(reader.value, this::runsConstructor);
+        return runsConstructors(reader.value);
     }
 
     /**
@@ -74,11 +91,6 @@ public final class Evolution {
 
     private boolean runsConstructor(Codec codec) {
         return codec instanceof RecordCodec && hasOwnConstructor.test(codec.type);
-    }
-
-    /** A tag stands for a field's name and kind, and these kinds leave out constants, subtypes and members' fields. */
-    private static boolean canBeMisread(Codec codec) {
-        return codec instanceof EnumCodec || codec instanceof SealedCodec || codec instanceof SetCodec;
     }
 
     /** The tags of the fields that a reader would skip in what a writer wrote. */

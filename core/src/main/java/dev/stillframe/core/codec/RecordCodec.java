@@ -114,9 +114,15 @@ final class RecordCodec extends Codec {
     /** Null if it has no field with this tag. */
     @Nullable
     Codec codecAt(int tag) {
+        Component field = fieldAt(tag);
+        return field == null ? null : field.codec();
+    }
+
+    @Nullable
+    Component fieldAt(int tag) {
         for (Component field : byTag) {
             if (field.tag() == tag) {
-                return field.codec();
+                return field;
             }
         }
         return null;
@@ -286,11 +292,7 @@ final class RecordCodec extends Codec {
                 .sorted()
                 .toList();
         if (!added.isEmpty() && !removed.isEmpty()) {
-            comparison.report(
-                    path,
-                    "removing " + removed + " while adding " + added
-                            + " looks like a rename, which would lose the data;"
-                            + " if it is not one, add in one version and remove in the next");
+            comparison.reportRename(path, removed, added);
         }
     }
 

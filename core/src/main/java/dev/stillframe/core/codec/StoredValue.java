@@ -150,7 +150,7 @@ final class StoredValue {
         return (codec instanceof MapCodec || codec instanceof OptionalCodec) ? depth : Walk.inside(depth);
     }
 
-    private static int readTag(Decoder in) {
+    static int readTag(Decoder in) {
         return in.u8() << 16 | in.u8() << 8 | in.u8();
     }
 }

@@ -42,7 +42,6 @@ class UpgradeTest {
             // more            | static final Table<Long, Price> NEW = Table.of("a", Long.class, Price.class);
             // more            | @Exposed public static void added(Update cx) {}
             int year           | String year
-            base               | floor
             """)
     void aSafeChangeCanBeDeployedAndRolledBack(String before, String after) throws InvalidApplication {
         Program next = changed(before, after);
@@ -61,6 +60,8 @@ class UpgradeTest {
             ', Spare.class'                   | ''                                | spare: was removed
             rate                              | levy                              | tax.rate: was removed
             String name                       | boolean name                      | tax.rate: when the deployed version calls the other, the argument
+            base                              | floor                             | tax.base: was removed
+            int base(Read cx, int n)          | Integer base(Read cx, int n)      | tax.base: when the deployed version calls the other, the result
             int rate                          | long rate                         | tax.rate: when the deployed version calls the other, the result
             """)
     void anUnsafeChangeIsExplained(String before, String after, String reason) throws InvalidApplication {

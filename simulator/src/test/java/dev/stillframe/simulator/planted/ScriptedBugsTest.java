@@ -1011,8 +1011,8 @@ class ScriptedBugsTest {
                     new PlantedBug(
                             "A field that returns is taken for a new one",
                             "codec/Evolution.java",
-                            "return codec instanceof EnumCodec ||",
-                            "return"),
+                            "|| !TypeShape.of(reader).equals(TypeShape.of(other))",
+                            ""),
                     "StoredDataTest",
                     "oneRowAmongManyKeepsOutAVersionThatCannotReadIt"),
             new Case(

@@ -10,6 +10,7 @@ import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +37,16 @@ public final class Tables {
     public static Encoder writeKey(Shard shard, TableType table, Object key, Encoder out) {
         table.key().write(key, out.truncate(0).i64(shard.prefixOf(table)));
         return checked(table, out);
+    }
+
+    /** A row's key, by which it can be found again. Throws if a constructor makes another of it. */
+    public static Object findableKey(TableType table, byte[] row) {
+        Object key = table.key().read(new Decoder(row, Long.BYTES, row.length - Long.BYTES));
+        byte[] again = table.key().toBytes(key);
+        if (!Arrays.equals(again, 0, again.length, row, Long.BYTES, row.length)) {
+            throw new IllegalArgumentException("a constructor changes its key, so it could not be found");
+        }
+        return key;
     }
 
     public static List<Row<Object, Object>> decode(TableType table, List<Entry> entries) {

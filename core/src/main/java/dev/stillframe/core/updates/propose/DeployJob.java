@@ -8,6 +8,7 @@ import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.LeftKeys;
 import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.RolledBackFields;
@@ -154,6 +155,7 @@ final class DeployJob implements Job {
         LeftKeys.forget(cut.writes(), placement, before.tablesFoundBy(placement));
         if (deployed != null) {
             LeftKeys.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
+            PastTypes.note(cut.writes(), deployed.program());
         }
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));

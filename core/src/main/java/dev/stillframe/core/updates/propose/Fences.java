@@ -69,6 +69,7 @@ final class Fences {
             Readability next = readers.computeIfAbsent(
                             release,
                             _ -> new Readability(
+                                    cut.run().state(),
                                     shard.placement(),
                                     code.with(cut.run().catalog().homes()),
                                     limits))

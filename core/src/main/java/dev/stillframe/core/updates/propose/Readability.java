@@ -9,24 +9,31 @@ import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.PastReleases;
+import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Result;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tries rows and messages with a release that is to be deployed. What the deployed release cannot read either is no
- * obstacle, since that would keep out its fix. One thread at a time uses this.
+ * Tries rows and messages with a release that is to be deployed: it must read them, and take them for what their writers
+ * meant. What the deployed release cannot read either is no obstacle, since that would keep out its fix. One thread at a
+ * time uses this.
  */
 final class Readability {
     private static final int MOST_REASON_CHARS = 300;
@@ -34,28 +41,37 @@ final class Readability {
     private final @Nullable Program deployed;
     private final Limits limits;
     private final Homes homes;
+    private final boolean rollback;
+    private final Function<String, TypeHistory> historyOf;
     private final Map<String, Shard> shards;
     private final Map<String, String> obstacles = new LinkedHashMap<>();
     private long steps;
 
-    Readability(@Nullable Placement deployed, Placement next, Limits limits) {
-        this(
-                deployed == null ? null : deployed.program(),
-                next.shards().collect(Collectors.toMap(Shard::name, shard -> shard)),
-                next.homes(),
-                limits);
+    Readability(Rows state, @Nullable Placement deployed, Placement next, Limits limits) {
+        Program running = deployed == null ? null : deployed.program();
+        String application = next.release().application();
+        Map<String, TypeHistory> histories = new HashMap<>();
+        this.homes = next.homes();
+        this.deployed = running;
+        this.shards = next.shards().collect(Collectors.toMap(Shard::name, shard -> shard));
+        this.limits = limits;
+        this.rollback = PastReleases.includes(state, next.release());
+        this.historyOf =
+                service -> histories.computeIfAbsent(service, _ -> PastTypes.of(state, application, service, running));
     }
 
-    private Readability(@Nullable Program deployed, Map<String, Shard> shards, Homes homes, Limits limits) {
-        this.homes = homes;
-        this.deployed = deployed;
-        this.shards = shards;
-        this.limits = limits;
+    private Readability(Readability other) {
+        this.homes = other.homes;
+        this.deployed = other.deployed;
+        this.shards = other.shards;
+        this.limits = other.limits;
+        this.rollback = other.rollback;
+        this.historyOf = other.historyOf;
     }
 
     /** One for the same releases, which has tried nothing. */
     Readability anew() {
-        return new Readability(deployed, shards, homes, limits);
+        return new Readability(this);
     }
 
     /** The first reason for each table and each method. */
@@ -75,10 +91,12 @@ final class Readability {
     }
 
     void tryRow(Shard shard, TableType table, Entry row) {
-        judge(shard, table + ": cannot read a row", row.value().length, reader -> {
+        String what = table + ": cannot read a row";
+        judgeTypes(shard, what, history -> history.misreading(table, row.value(), rollback));
+        judge(shard, what, row.value().length, reader -> {
             TableType own = reader.rowsOf(table);
             if (own != null) {
-                Object key = own.key().read(new Decoder(row.key(), Long.BYTES, row.key().length - Long.BYTES));
+                Object key = Tables.findableKey(own, row.key());
                 own.value().fromBytes(row.value());
                 RowOwner owner = own.owner();
                 String misplaced = owner == null ? null : owner.whyNotIn(key, shard.index(), shard.count());
@@ -92,8 +110,47 @@ final class Readability {
 
     /** Tries what its receiver will read, and what its sender's callback will be given back. */
     void tryLetter(Channel channel, Letter letter) {
+        tryTypesOf(channel, letter);
         tryCall(shard(channel.to()), letter.method(), letter.kind(), letter.argument(), letter.reply());
         tryCall(shard(channel.from()), letter.callback(), ServiceMethod.Kind.CALLBACK, letter.context(), null);
+    }
+
+    /** Only whether it would run with other values than were sent. It may still fail to run. */
+    void tryTypesOf(Channel channel, Letter letter) {
+        byte[] outcome = letter.reply() instanceof Result.Value(byte[] value) ? value : null;
+        ServiceMethod handler =
+                tryTypes(shard(channel.to()), letter.method(), letter.kind(), letter.argument(), outcome);
+        ServiceMethod callback =
+                tryTypes(shard(channel.from()), letter.callback(), ServiceMethod.Kind.CALLBACK, letter.context(), null);
+        if (handler != null && callback != null && !callback.takesResultOf(handler) && !disagreed(handler, callback)) {
+            obstacles.put(
+                    callback.toString(),
+                    callback + ": cannot read what " + handler
+                            + " returns, but messages that need that are still waiting");
+        }
+    }
+
+    private boolean disagreed(ServiceMethod handler, ServiceMethod callback) {
+        ServiceMethod oldHandler = deployedAs(handler);
+        ServiceMethod oldCallback = deployedAs(callback);
+        return oldHandler != null && oldCallback != null && !oldCallback.takesResultOf(oldHandler);
+    }
+
+    /** Returns the method, if the release has it. */
+    private @Nullable ServiceMethod tryTypes(
+            @Nullable Shard shard,
+            @Nullable String name,
+            ServiceMethod.Kind kind,
+            byte[] argument,
+            byte @Nullable [] outcome) {
+        ServiceMethod method = shard == null || name == null ? null : find(shard.service(), name, kind);
+        if (shard != null && method != null) {
+            judgeTypes(
+                    shard,
+                    method + ": cannot read a message",
+                    history -> history.misreading(method, argument, outcome, rollback));
+        }
+        return method;
     }
 
     private void tryCall(
@@ -116,7 +173,11 @@ final class Readability {
         judge(shard, what + ": cannot read a message", argument.length, reader -> {
             ServiceMethod method = find(reader, name, kind);
             if (method != null) {
-                method.argument().fromBytes(argument);
+                int picked = method.shardOf(method.argument().fromBytes(argument), shard.count());
+                // A resharded service's timers are sent to whichever shard has their key by then.
+                if (picked >= 0 && picked != shard.index() && homes.generationOf(reader.name()) == 0) {
+                    throw new IllegalArgumentException("its shard key would pick another shard");
+                }
                 if (reply instanceof Result.Value(byte[] value)) {
                     method.reply().fromBytes(value);
                 }
@@ -133,6 +194,25 @@ final class Readability {
         return deployed == null ? null : deployed.service(shard.service().name());
     }
 
+    private @Nullable ServiceMethod deployedAs(ServiceMethod method) {
+        ServiceType old =
+                deployed == null ? null : deployed.service(method.service().name());
+        return old == null ? null : find(old, method.name(), method.kind());
+    }
+
+    private void judgeTypes(Shard shard, String what, Function<TypeHistory, @Nullable String> misreading) {
+        String reason = obstacles.containsKey(what)
+                ? null
+                : misreading.apply(historyOf.apply(shard.service().name()));
+        if (reason != null) {
+            refuse(shard, what, reason);
+        }
+    }
+
+    private void refuse(Shard shard, String what, String reason) {
+        obstacles.put(what, what + " that is stored in " + shard.name() + ": " + reason);
+    }
+
     private void judge(Shard shard, String what, int bytes, Consumer<ServiceType> read) {
         steps += bytes;
         String reason = obstacles.containsKey(what) ? null : whyUnreadable(read, shard.service());
@@ -141,7 +221,7 @@ final class Readability {
         }
         ServiceType old = deployedAs(shard);
         if (old == null || whyUnreadable(read, old) == null) {
-            obstacles.put(what, what + " that is stored in " + shard.name() + ": " + reason);
+            refuse(shard, what, reason);
         }
     }
 

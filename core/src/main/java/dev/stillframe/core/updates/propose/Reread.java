@@ -43,6 +43,7 @@ final class Reread {
     }
 
     private final Rows state;
+    private final boolean rollback;
     private final Readability lasting;
     private final Readability queued;
 
@@ -51,20 +52,19 @@ final class Reread {
 
     private Iterator<Runnable> current = Collections.emptyIterator();
 
-    /** @param rollback whether to pass over timers and failed messages, which are kept for the version that can read them */
+    /** @param rollback whether timers and failed messages may be unreadable, and so wait for the version that can read them */
     Reread(Rows state, @Nullable Placement deployed, Placement next, Limits limits, boolean rollback) {
         Program running = deployed == null ? null : deployed.program();
         this.state = state;
-        this.lasting = new Readability(deployed, next, limits);
+        this.rollback = rollback;
+        this.lasting = new Readability(state, deployed, next, limits);
         this.queued = lasting.anew();
         doubtfulTables(running, next)
                 .forEach(table ->
                         next.shardsOf(table.service()).forEach(shard -> sources.add(() -> rows(shard, table))));
         if (next.program().mayRefuseMessagesOf(running)) {
             addQueues();
-            if (!rollback) {
-                addTimersAndFailures();
-            }
+            addTimersAndFailures();
         }
     }
 
@@ -136,6 +136,6 @@ final class Reread {
     }
 
     private Runnable tryOf(Channel channel, Letter letter) {
-        return () -> lasting.tryLetter(channel, letter);
+        return rollback ? () -> lasting.tryTypesOf(channel, letter) : () -> lasting.tryLetter(channel, letter);
     }
 }

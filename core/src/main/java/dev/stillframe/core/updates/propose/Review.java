@@ -45,6 +45,7 @@ final class Review {
         var review = new Review(run.catalog(), run.state(), next);
         review.checkCode(run.regime().version() >= Version.THIRD);
         review.checkLeftovers();
+        review.obstacles.addAll(Returns.obstacles(run.state(), run.catalog(), next));
         review.checkMoves(settings.group());
         if (review.obstacles.isEmpty() && !activating) {
             review.checkMemory(settings.heapBytes() / 3);

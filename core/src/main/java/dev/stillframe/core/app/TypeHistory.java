@@ -1,0 +1,148 @@
+package dev.stillframe.core.app;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.Misreading;
+import dev.stillframe.core.codec.TypeShape;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whose a service is, and the types with which its versions have stored rows and messages. Those bytes name no types, and
+ * may outlive any number of versions that lack their table, handler or field.
+ */
+public final class TypeHistory {
+    /** What picks a method's shard. Without a shard key, the layout is empty. */
+    private record ShardKey(String component, String layout, List<List<String>> constants) {
+        static ShardKey of(ServiceMethod method) {
+            ServiceMethod.Key key = method.key();
+            return key == null
+                    ? new ShardKey("", "", List.of())
+                    : new ShardKey(
+                            key.component(), key.codec().layout(), key.codec().constants());
+        }
+
+        boolean picksAs(ShardKey old) {
+            return component.equals(old.component)
+                    && layout.equals(old.layout)
+                    && constants.size() == old.constants.size()
+                    && IntStream.range(0, constants.size())
+                            .allMatch(i -> Collections.indexOfSubList(constants.get(i), old.constants.get(i)) == 0
+                                    || Collections.indexOfSubList(old.constants.get(i), constants.get(i)) == 0);
+        }
+    }
+
+    private final String application;
+
+    /** For each table, argument and outcome, newest first. */
+    private final SortedMap<String, List<TypeShape>> shapes = new TreeMap<>();
+
+    /** For each method of a sharded service, the newest. */
+    private final SortedMap<String, ShardKey> keys = new TreeMap<>();
+
+    /** An empty one. */
+    public TypeHistory(String application) {
+        this.application = application;
+    }
+
+    public static TypeHistory read(Decoder in) {
+        var history = new TypeHistory(in.string());
+        for (int left = in.count(); left > 0; left--) {
+            history.shapes.put(in.string(), in.list(TypeShape::read));
+        }
+        for (int left = in.count(); left > 0; left--) {
+            history.keys.put(
+                    in.string(), new ShardKey(in.string(), in.string(), in.list(_ -> in.list(Decoder::string))));
+        }
+        return history;
+    }
+
+    public Encoder write(Encoder out) {
+        out.string(application)
+                .list(
+                        shapes.entrySet(),
+                        (slot, _) -> out.string(slot.getKey()).list(slot.getValue(), TypeShape::write));
+        return out.list(
+                keys.entrySet(),
+                (method, _) -> out.string(method.getKey())
+                        .string(method.getValue().component())
+                        .string(method.getValue().layout())
+                        .list(
+                                method.getValue().constants(),
+                                (names, _) -> out.list(names, (name, _) -> out.string(name))));
+    }
+
+    public String application() {
+        return application;
+    }
+
+    /** Makes a version the newest. */
+    public void add(ServiceType service) {
+        service.tables().forEach(table -> add(table.identity(), table.value()));
+        for (ServiceMethod method : service.methods()) {
+            if (method.kind() != ServiceMethod.Kind.READ) {
+                add(argumentOf(method), method.argument());
+            }
+            if (method.kind() == ServiceMethod.Kind.CALLBACK) {
+                add(outcomeOf(method), method.reply());
+            }
+            if (service.isSharded()) {
+                keys.put(method.name(), ShardKey.of(method));
+            }
+        }
+    }
+
+    /** What another version would get wrong in a stored row, if anything. */
+    public @Nullable String misreading(TableType table, byte[] value, boolean rollback) {
+        return Misreading.of(table.value(), value, shapesOf(table.identity()), rollback);
+    }
+
+    /** The same of a stored message. */
+    public @Nullable String misreading(
+            ServiceMethod method, byte[] argument, byte @Nullable [] outcome, boolean rollback) {
+        String reason = Misreading.of(method.argument(), argument, shapesOf(argumentOf(method)), rollback);
+        return reason != null || outcome == null
+                ? reason
+                : Misreading.of(method.reply(), outcome, shapesOf(outcomeOf(method)), rollback);
+    }
+
+    /** Another version's methods that pick other shards than they last did. */
+    public List<ServiceMethod> withOtherShardKeys(ServiceType service) {
+        List<ServiceMethod> changed = new ArrayList<>();
+        for (ServiceMethod method : service.methods()) {
+            ShardKey old = keys.get(method.name());
+            if (old != null && !ShardKey.of(method).picksAs(old)) {
+                changed.add(method);
+            }
+        }
+        return changed;
+    }
+
+    private void add(String slot, Codec codec) {
+        shapes.put(
+                slot,
+                Stream.concat(Stream.of(TypeShape.of(codec)), shapesOf(slot).stream())
+                        .distinct()
+                        .toList());
+    }
+
+    private List<TypeShape> shapesOf(String slot) {
+        return shapes.getOrDefault(slot, List.of());
+    }
+
+    /** Unlike a table's identity, it has no colon. */
+    private static String argumentOf(ServiceMethod method) {
+        return method.name() + (method.kind() == ServiceMethod.Kind.CALLBACK ? " context" : " argument");
+    }
+
+    private static String outcomeOf(ServiceMethod callback) {
+        return callback.name() + " outcome";
+    }
+}

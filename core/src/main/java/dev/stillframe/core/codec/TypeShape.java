@@ -1,0 +1,113 @@
+package dev.stillframe.core.codec;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a type's bytes mean, in a form that can be stored and outlives its classes: the names and kinds of all its parts. */
+public final class TypeShape {
+    /** What a list's or a set's members, a map's values and an {@code Optional}'s content are called. */
+    static final String CONTENT = "[]";
+
+    static final String KEYS = "keys";
+
+    /** @param parts the places of their nodes */
+    private record Node(String kind, SortedMap<String, Integer> parts) {}
+
+    /** One of the types in a shape. */
+    record Place(TypeShape shape, int index) {
+        String kind() {
+            return shape.nodes.get(index).kind();
+        }
+
+        /** Of a record's fields, or a sealed interface's subtypes. */
+        List<String> names() {
+            return List.copyOf(shape.nodes.get(index).parts().keySet());
+        }
+
+        @Nullable
+        Place part(String name) {
+            Integer part = shape.nodes.get(index).parts().get(name);
+            return part == null ? null : new Place(shape, part);
+        }
+    }
+
+    /** The first is the type itself. */
+    private final List<Node> nodes;
+
+    private TypeShape(List<Node> nodes) {
+        this.nodes = nodes;
+    }
+
+    public static TypeShape of(Codec root) {
+        List<Codec> found = new ArrayList<>(List.of(root));
+        Map<Codec, Integer> places = new HashMap<>(Map.of(root, 0));
+        List<Node> nodes = new ArrayList<>();
+        while (nodes.size() < found.size()) {
+            Codec codec = found.get(nodes.size());
+            SortedMap<String, Integer> parts = new TreeMap<>();
+            partsOf(codec).forEach((name, part) -> {
+                if (places.putIfAbsent(part, found.size()) == null) {
+                    found.add(part);
+                }
+                parts.put(name, places.get(part));
+            });
+            nodes.add(new Node(codec.kind, parts));
+        }
+        return new TypeShape(nodes);
+    }
+
+    public static TypeShape read(Decoder in) {
+        return new TypeShape(in.list(_ -> {
+            var node = new Node(in.string(), new TreeMap<>());
+            for (int left = in.count(); left > 0; left--) {
+                node.parts().put(in.string(), in.below(Integer.MAX_VALUE));
+            }
+            return node;
+        }));
+    }
+
+    public void write(Encoder out) {
+        out.list(
+                nodes,
+                (node, _) -> out.string(node.kind())
+                        .list(
+                                node.parts().entrySet(),
+                                (part, _) -> out.string(part.getKey()).varint(part.getValue())));
+    }
+
+    Place root() {
+        return new Place(this, 0);
+    }
+
+    private static SortedMap<String, Codec> partsOf(Codec codec) {
+        SortedMap<String, Codec> parts = new TreeMap<>();
+        switch (codec) {
+            case RecordCodec record -> record.fields().forEach(field -> parts.put(field.name(), field.codec()));
+            case SealedCodec sealed ->
+                sealed.parts().forEach(variant -> parts.put(variant.type.getSimpleName(), variant));
+            case MapCodec map -> parts.putAll(Map.of(KEYS, map.key, CONTENT, map.value));
+            case SetCodec set -> parts.put(CONTENT, set.members.item);
+            case ListCodec list -> parts.put(CONTENT, list.item);
+            case OptionalCodec optional -> parts.put(CONTENT, optional.content);
+            default -> {}
+        }
+        return parts;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof TypeShape shape && nodes.equals(shape.nodes);
+    }
+
+    @Override
+    public int hashCode() {
+        return nodes.hashCode();
+    }
+}

@@ -1,0 +1,53 @@
+package dev.stillframe.core.group.catalog;
+
+import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.app.TypeHistory;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link TypeHistory} of each service, up to the last release that a group has replaced. Each is a row of its state. */
+public final class PastTypes {
+    private PastTypes() {}
+
+    /** Notes a release that is being replaced. */
+    public static void note(WritableRows state, Program retired) {
+        for (ServiceType service : retired.services()) {
+            byte[] key = keyOf(service.name());
+            byte[] row = of(state, retired.name(), service.name(), retired)
+                    .write(new Encoder())
+                    .toBytes();
+            if (!Arrays.equals(row, state.get(key))) {
+                state.put(key, row);
+            }
+        }
+    }
+
+    /** The history of an application's service, which ends with the running version if that has it. */
+    public static TypeHistory of(Rows state, String application, String service, @Nullable Program running) {
+        TypeHistory stored = find(state, service);
+        TypeHistory history =
+                stored != null && stored.application().equals(application) ? stored : new TypeHistory(application);
+        ServiceType now = running == null ? null : running.service(service);
+        if (now != null) {
+            history.add(now);
+        }
+        return history;
+    }
+
+    /** Null if no version of it has been replaced, or only by an earlier release of Stillframe. */
+    public static @Nullable TypeHistory find(Rows state, String service) {
+        byte[] row = state.get(keyOf(service));
+        return row == null ? null : TypeHistory.read(new Decoder(row));
+    }
+
+    /** No application has the empty name. */
+    private static byte[] keyOf(String service) {
+        return StateKeys.Space.PAST_RELEASES.key().string("").string(service).toBytes();
+    }
+}
