@@ -62,6 +62,10 @@ final class ClockPoll {
     private long doubtMicros;
     /** The least by which a sole voter's wall clock was behind the majority's, when it last heard them. */
     private long behindMicros;
+    /** Whether a sole voter's time is ahead of its wall clock, and if so, when it stops waiting for the others' word. */
+    private boolean parted;
+
+    private long yieldAt;
 
     ClockPoll(Node node, Ledger ledger) {
         this.node = node;
@@ -93,7 +97,7 @@ final class ClockPoll {
             judge();
             node.timers().wakeIn(time.isKnown() ? 0 : RETRY_MICROS);
         }
-        if (isSoleVoter() && time.isKnown() && node.now() - agreedAt > ROUND_MICROS + PATIENCE_MICROS) {
+        if (isSoleVoter() && time.isKnown()) {
             keepToOwnWallClock();
         }
         boolean lacking = !time.isKnown()
@@ -217,10 +221,21 @@ final class ClockPoll {
         }
     }
 
-    /** A sole voter that hears no majority goes by the slower of its two clocks, unless its wall clock has plainly jumped. */
+    /**
+     * A sole voter whose two clocks have parted asks the others at once. Unless they answer promptly, it goes by the slower
+     * of the two, if its wall clock has not plainly jumped. A slow answer leaves room for either.
+     */
     private void keepToOwnWallClock() {
         long aheadMicros = time.now() - (node.host().wallMicros() + behindMicros);
-        if (aheadMicros > DRIFT_MICROS && aheadMicros < 2 * TOLERANCE_MICROS) {
+        if (aheadMicros <= DRIFT_MICROS || aheadMicros >= 2 * TOLERANCE_MICROS) {
+            parted = false;
+        } else if (!parted) {
+            parted = true;
+            beginRound();
+            yieldAt = node.now() + PATIENCE_MICROS;
+            node.timers().wakeAt(yieldAt);
+        } else if (node.timers().isDue(yieldAt)) {
+            parted = false;
             time.set(time.now() - aheadMicros);
         }
     }

@@ -2,6 +2,8 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.time.Hello;
@@ -96,13 +98,16 @@ final class ClockSearch {
 
     /**
      * Whether the clock is settled. If no peer has answered promptly in time, this pulls it up to the last block's stamp
-     * plus the wall clocks' account of the downtime, as far as the slow answers allow.
+     * plus the wall clocks' account of the downtime, as far as the slow answers allow. A new group counts no downtime: the
+     * cluster that it joins has been running, and would be pulled along by its guess.
      */
-    boolean settle(Header last) {
+    boolean settle(AppliedBlock tip) {
+        Header last = tip.header();
         boolean onlyGroup = node.topology().groupNumbers().size() == 1;
         settled |= onlyGroup && node.clock().isSet();
         if (!settled && (onlyGroup || node.timers().isDue(startedAt + LISTEN_MICROS))) {
-            long downtime = Math.max(0, downtimeAfter(last));
+            boolean joining = Deployment.of(tip.state().get(Deployment.key())).unconfirmed();
+            long downtime = joining ? 0 : Math.max(0, downtimeAfter(last));
             long latest = mostOffset == UNBOUNDED ? UNBOUNDED : node.now() + mostOffset;
             node.clock().hear(Math.max(1, Math.min(last.stamp() + downtime, latest)));
             settled = true;

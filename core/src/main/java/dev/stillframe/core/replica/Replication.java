@@ -155,7 +155,7 @@ final class Replication implements Raft.Events {
                 && proposer == null
                 && ledger.certified().header().term() == ledTerm
                 && clockPoll.isSure()
-                && clockSearch.settle(ledger.tip().header())) {
+                && clockSearch.settle(ledger.tip())) {
             proposer = new Proposer(
                     new Proposer.Parts(node, ledger, raft, catalogs, inquiries, jobs, applier.receipts(), leaders),
                     horizon,
