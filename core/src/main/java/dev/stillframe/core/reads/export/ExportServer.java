@@ -10,6 +10,7 @@ import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.reads.fetch.OwnRows;
 import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.core.runtime.node.Node;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -123,7 +124,7 @@ public final class ExportServer {
         }
         long upTo = end;
         boolean more = upTo < log.reached();
-        var custody = new Exported.Custody(table.since(), table.tenures(from, log.reached()));
+        var custody = new Exported.Custody(table.since(), table.tenures(from, log.reached()), List.of());
         TableType type = Objects.requireNonNull(Extract.tableOf(code, ask.service(), ask.table()));
         Extract extract = new Extract(ask, code, type, node.group(), node.limits());
         if (blocks.isEmpty()) {

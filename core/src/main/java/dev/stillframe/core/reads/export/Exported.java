@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.export;
 
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.link.LinkMessage;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param upTo for changes, the stamp through which these are all
  * @param next for rows, the page after these, or null if they are the table's last
- * @param custody for changes, what they are all of. Release 0.2.0 neither writes nor reads this
+ * @param custody what they are a part of. Release 0.2.0 neither writes nor reads this
  */
 public record Exported(
         long id,
@@ -39,8 +40,11 @@ public record Exported(
         ABSENT
     }
 
-    /** @param since the replica knows nothing of the table before this stamp, so its group may have held more */
-    record Custody(long since, List<Tenure> tenures) {}
+    /**
+     * @param since the replica knows nothing of the table before this stamp, so its group may have held more
+     * @param groups for rows, those that had the table's shards at the frame
+     */
+    record Custody(long since, List<Tenure> tenures, List<Integer> groups) {}
 
     /** A row or a change, as a JSON object. */
     public record Line(long stamp, String json) {}
@@ -69,7 +73,9 @@ public record Exported(
                 in.i64(),
                 in.list(line -> new Line(line.i64(), line.string())),
                 in.bool() ? Page.read(in) : null,
-                in.remaining() > 0 ? new Custody(in.i64(), in.list(Tenure::read)) : null);
+                in.remaining() > 0
+                        ? new Custody(in.i64(), in.list(Tenure::read), in.list(_ -> in.below(Topology.MOST_GROUPS)))
+                        : null);
     }
 
     @Override
@@ -88,7 +94,9 @@ public record Exported(
             next.write(out);
         }
         if (custody != null) {
-            out.i64(custody.since()).list(custody.tenures(), Tenure::write);
+            out.i64(custody.since())
+                    .list(custody.tenures(), Tenure::write)
+                    .list(custody.groups(), (group, to) -> to.varint(group));
         }
     }
 }

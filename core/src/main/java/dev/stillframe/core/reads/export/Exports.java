@@ -10,9 +10,8 @@ import dev.stillframe.core.runtime.frame.Frames;
 import dev.stillframe.core.runtime.frame.Tokens;
 import dev.stillframe.core.runtime.frame.Verdict;
 import dev.stillframe.core.runtime.node.Node;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +21,12 @@ public final class Exports {
     private static final int MOST_OPEN = 16;
     private static final long DEADLINE_MICROS = 5_000_000;
 
-    private record Open(Gathering gathering, Consumer<Response> done) {}
+    private record Open(Export export, Consumer<Response> done) {}
 
     private final Node node;
     private final Frames frames;
     private final Tokens tokens;
-    private final Map<Long, Open> open = new LinkedHashMap<>();
+    private final List<Open> open = new ArrayList<>();
     private int count;
 
     public Exports(Node node, Frames frames, Tokens tokens) {
@@ -53,16 +52,17 @@ public final class Exports {
     }
 
     public void receive(int from, Exported answer) {
-        Open asked = open.get(answer.id());
+        Open asked = open.stream()
+                .filter(each -> each.export().gathering().id() == answer.id())
+                .findAny()
+                .orElse(null);
         if (asked == null) {
             return;
         }
-        asked.gathering().receive(from, answer);
-        long heldBytes = open.values().stream()
-                .mapToLong(each -> each.gathering().bytes())
-                .sum();
+        asked.export().gathering().receive(from, answer);
+        long heldBytes = open.stream().mapToLong(each -> each.export().bytes()).sum();
         if (heldBytes > node.memory().answerBytes() * 2) {
-            open.remove(answer.id());
+            open.remove(asked);
             asked.done().accept(new Failure(Code.OVERLOADED, "this node has no room for more of any table at present"));
         }
     }
@@ -71,10 +71,10 @@ public final class Exports {
         if (open.isEmpty()) {
             return;
         }
-        for (Open asked : List.copyOf(open.values())) {
-            Response response = asked.gathering().advance();
+        for (Open asked : List.copyOf(open)) {
+            Response response = asked.export().advance();
             if (response != null) {
-                open.remove(asked.gathering().id());
+                open.remove(asked);
                 asked.done().accept(response);
             }
         }
@@ -90,12 +90,14 @@ public final class Exports {
             Consumer<Response> done) {
         node.timers().refresh();
         long frame;
+        boolean judged;
         try {
             if (count >= MOST_OPEN) {
                 throw new Refusal(
                         Code.OVERLOADED, "this node is already reading tables for " + MOST_OPEN + " requests");
             }
             frame = tokens.frameOf(token == null ? earlierToken : token);
+            judged = token == null || (earlierToken != null && tokens.frameOf(earlierToken) == frame);
         } catch (Refusal refusal) {
             done.accept(refusal.failure());
             return;
@@ -116,7 +118,7 @@ public final class Exports {
         };
         LongConsumer start = at -> {
             AskExport ask = new AskExport(node.host().random().nextLong(), service, table, at, page, true);
-            open.put(ask.id(), new Open(new Gathering(node, tokens, ask, deadlineAt), counted));
+            open.add(new Open(new Export(node, frames, tokens, ask, judged, deadlineAt), counted));
             node.timers().wakeIn(0);
         };
         if (token == null) {

@@ -87,7 +87,14 @@ final class Extract {
             byte[] last = rows.get(taken - 1).key();
             next = new Page(generation, page.shard(), Arrays.copyOfRange(last, prefix.length, last.length + 1));
         }
-        return new Exported(ask.id(), Exported.Outcome.ALL, 0, lines, next, null);
+        List<Integer> groups = shards.stream().map(Shard::group).distinct().toList();
+        return new Exported(
+                ask.id(),
+                Exported.Outcome.ALL,
+                0,
+                lines,
+                next,
+                new Exported.Custody(Long.MIN_VALUE, List.of(), groups));
     }
 
     /**

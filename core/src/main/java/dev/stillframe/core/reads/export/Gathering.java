@@ -2,9 +2,7 @@ package dev.stillframe.core.reads.export;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Code;
-import dev.stillframe.core.runtime.call.Failure;
-import dev.stillframe.core.runtime.call.Response;
-import dev.stillframe.core.runtime.frame.Tokens;
+import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +15,16 @@ import org.jspecify.annotations.Nullable;
  * refused once no replica that is left could fill the gap. Which groups this node knows of decides only whom it asks.
  */
 final class Gathering {
+    /**
+     * Parts that are the whole of what was asked for.
+     *
+     * @param upTo for changes, the stamp through which they are all
+     * @param groups those that have held the table meanwhile
+     */
+    record Whole(List<Exported> parts, long upTo, List<Integer> groups) {}
+
     private final Node node;
-    private final Tokens tokens;
+
     private final AskExport ask;
     private final long deadlineAt;
     private final Map<Integer, GroupPart> parts = new TreeMap<>();
@@ -27,9 +33,9 @@ final class Gathering {
     /** The last stamp up to which the parts cover the whole table. */
     private long reach;
 
-    Gathering(Node node, Tokens tokens, AskExport ask, long deadlineAt) {
+    Gathering(Node node, AskExport ask, long deadlineAt) {
         this.node = node;
-        this.tokens = tokens;
+
         this.ask = ask;
         this.deadlineAt = deadlineAt;
         this.reach = ask.frame();
@@ -51,14 +57,14 @@ final class Gathering {
         }
     }
 
-    /** Asks for what is lacking, and returns the response once there is one. */
+    /** Asks for what is lacking, and returns null until nothing is. */
     @Nullable
-    Response advance() {
+    Whole advance() throws Refusal {
         // An answer brings its sender's topology along, so a group that was handed a shard is known by now.
         List<GroupPart> present = node.topology().groupNumbers().stream()
                 .map(group -> parts.computeIfAbsent(group, _ -> new GroupPart(node, group)))
                 .toList();
-        Response whole = news ? assemble(present) : null;
+        Whole whole = news ? assemble(present) : null;
         news = false;
         if (whole != null) {
             return whole;
@@ -66,12 +72,14 @@ final class Gathering {
         List<GroupPart> hopeful =
                 present.stream().filter(part -> part.mayAddAfter(reach)).toList();
         if (hopeful.isEmpty()) {
-            return present.stream().allMatch(part -> part.said(Exported.Outcome.ABSENT))
-                    ? Pages.notFound(ask)
-                    : Pages.beginAgain(ask, present.stream().anyMatch(part -> part.forgot(reach)), node.limits());
+            throw new Refusal(
+                    present.stream().allMatch(part -> part.said(Exported.Outcome.ABSENT))
+                            ? Pages.notFound(ask)
+                            : Pages.beginAgain(
+                                    ask, present.stream().anyMatch(part -> part.forgot(reach)), node.limits()));
         }
         if (node.timers().isDue(deadlineAt)) {
-            return new Failure(
+            throw new Refusal(
                     Code.UNAVAILABLE,
                     "no replica of " + Topology.groupName(hopeful.getFirst().group)
                             + " could give its part of the table");
@@ -80,17 +88,21 @@ final class Gathering {
         return null;
     }
 
-    private @Nullable Response assemble(List<GroupPart> present) {
+    private @Nullable Whole assemble(List<GroupPart> present) throws Refusal {
         List<Exported> answers = parts.values().stream()
                 .map(GroupPart::answer)
                 .filter(Objects::nonNull)
                 .toList();
         for (Exported answer : answers) {
             if (answer.outcome() == Exported.Outcome.LACKING) {
-                return Pages.lacking(ask, answer);
+                throw new Refusal(Pages.lacking(ask, answer));
             } else if (answer.outcome() == Exported.Outcome.ALL && ask.page() != null) {
                 // While a shard is handed over, two groups have the same rows of it.
-                return Pages.ofRows(answer, ask.frame(), tokens);
+                Exported.Custody custody = answer.custody();
+                return new Whole(
+                        List.of(answer),
+                        ask.frame(),
+                        custody == null ? node.topology().groupNumbers() : custody.groups());
             }
         }
         if (ask.page() != null) {
@@ -104,15 +116,22 @@ final class Gathering {
         reach = Tenure.reach(
                 holders.stream().flatMap(holder -> holder.tenures().stream()).toList(), ask.frame());
         return !holders.isEmpty() && reach >= leastUpTo(holders)
-                ? Pages.ofChanges(holders, leastUpTo(holders), tokens)
+                ? new Whole(holders, leastUpTo(holders), holdingGroups())
                 : null;
     }
 
+    private List<Integer> holdingGroups() {
+        return parts.values().stream()
+                .filter(GroupPart::hasHeld)
+                .map(part -> part.group)
+                .toList();
+    }
+
     /** During an upgrade, a replica of release 0.2.0 names no tenures. Then every group must give all since the token. */
-    private @Nullable Response withoutTenures(List<GroupPart> present, List<Exported> answers) {
+    private @Nullable Whole withoutTenures(List<GroupPart> present, List<Exported> answers) {
         reach = ask.frame();
         return present.stream().allMatch(part -> part.hasAllAfter(reach))
-                ? Pages.ofChanges(answers, leastUpTo(answers), tokens)
+                ? new Whole(answers, leastUpTo(answers), node.topology().groupNumbers())
                 : null;
     }
 

@@ -37,6 +37,11 @@ final class GroupPart {
         return bytes;
     }
 
+    /** Whether it has had a shard of the table since the token. */
+    boolean hasHeld() {
+        return answer != null && !answer.tenures().isEmpty();
+    }
+
     boolean said(Exported.Outcome outcome) {
         return answer != null && answer.outcome() == outcome;
     }

@@ -8,7 +8,6 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Tokens;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -16,14 +15,8 @@ import java.util.stream.Collectors;
 final class Pages {
     private Pages() {}
 
-    /** The changes up to a stamp, in the order of their stamps. */
-    static Response ofChanges(List<Exported> parts, long upTo, Tokens tokens) {
-        boolean more = parts.stream().anyMatch(part -> part.outcome() == Exported.Outcome.SOME);
-        List<Exported.Line> lines = parts.stream()
-                .flatMap(part -> part.lines().stream())
-                .filter(line -> line.stamp() <= upTo)
-                .sorted(Comparator.comparingLong(Exported.Line::stamp))
-                .toList();
+    /** @param lines all changes up to the stamp, in the order of theirs */
+    static Response ofChanges(List<Exported.Line> lines, long upTo, boolean more, Tokens tokens) {
         return answer("changes", lines, upTo, tokens, out -> out.writeBooleanField("more", more));
     }
 
@@ -54,6 +47,16 @@ final class Pages {
     static Failure deployedAnew() {
         return new Failure(
                 Code.BAD_TOKEN, "the table has been deployed anew since this token: begin again with its rows");
+    }
+
+    static Failure outOfOrder(AskExport ask) {
+        return new Failure(
+                Code.BAD_TOKEN,
+                "the table's groups have lost touch since this token's frame, so "
+                        + (ask.page() == null
+                                ? "its changes until they met again would have to come in one answer, and are too many"
+                                : "it may not be a state that the table had")
+                        + ": begin again with the table's rows");
     }
 
     /** No replica can give what is asked. {@code forgotten} is whether one said that its past does not reach so far. */

@@ -1,0 +1,150 @@
+package dev.stillframe.core.reads.export;
+
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.frame.Frames;
+import dev.stillframe.core.runtime.frame.Tokens;
+import dev.stillframe.core.runtime.frame.Verdict;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, which is answered only with a state that the table really had. Where its groups did not hear each other, their
+ * stamps may be out of order. So rows inside such a doubt are refused, and changes are gathered on until they are past it.
+ */
+final class Export {
+    private static final long MOST_BYTES = 16 << 20;
+    /** Changes that are past this at the deadline would not all arrive in another try either. */
+    private static final long MANY_BYTES = 1 << 20;
+
+    private static final long PAUSE_MICROS = 5_000;
+
+    private final Node node;
+    private final Frames frames;
+    private final Tokens tokens;
+    private final AskExport ask;
+    private final boolean judged;
+    private final long deadlineAt;
+    private final List<Exported.Line> changes = new ArrayList<>();
+    private final Set<Integer> groups = new TreeSet<>();
+    private Gathering gathering;
+    private Gathering.@Nullable Whole whole;
+    private long changeBytes;
+    private boolean more;
+    private long seekAt;
+    private long gatherAt;
+
+    /** @param judged whether the frame of a page is already known to be in order */
+    Export(Node node, Frames frames, Tokens tokens, AskExport ask, boolean judged, long deadlineAt) {
+        this.node = node;
+        this.frames = frames;
+        this.tokens = tokens;
+        this.ask = ask;
+        this.judged = judged;
+        this.deadlineAt = deadlineAt;
+        this.gathering = new Gathering(node, ask, deadlineAt);
+    }
+
+    Gathering gathering() {
+        return gathering;
+    }
+
+    long bytes() {
+        return whole == null ? gathering.bytes() + changeBytes : Math.max(gathering.bytes(), changeBytes);
+    }
+
+    /** Null until there is a response. */
+    @Nullable
+    Response advance() {
+        if (more && changeBytes > MANY_BYTES && node.timers().isDue(deadlineAt)) {
+            return Pages.outOfOrder(ask);
+        }
+        try {
+            Gathering.Whole found = whole == null ? take(gathering.advance()) : whole;
+            return found == null ? null : ask.page() == null ? judgeChanges(found.upTo()) : judgeRows(found);
+        } catch (Refusal e) {
+            return e.failure();
+        }
+    }
+
+    private Gathering.@Nullable Whole take(Gathering.@Nullable Whole found) {
+        if (found == null) {
+            return null;
+        }
+        whole = found;
+        seekAt = node.now();
+        gatherAt = node.now() + PAUSE_MICROS;
+        groups.addAll(found.groups());
+        if (ask.page() == null) {
+            more = found.parts().stream().anyMatch(part -> part.outcome() == Exported.Outcome.SOME);
+            List<Exported.Line> lines = found.parts().stream()
+                    .flatMap(part -> part.lines().stream())
+                    .filter(line -> line.stamp() <= found.upTo())
+                    .sorted(Comparator.comparingLong(Exported.Line::stamp))
+                    .toList();
+            changes.addAll(lines);
+            changeBytes +=
+                    lines.stream().mapToLong(line -> line.json().length()).sum();
+        }
+        return found;
+    }
+
+    private @Nullable Response judgeRows(Gathering.Whole page) throws Refusal {
+        Verdict verdict = judged ? Verdict.STAND : frames.orders(ask.frame(), touched());
+        if (verdict == Verdict.WAIT) {
+            await(ask.frame());
+            return null;
+        }
+        return verdict == Verdict.STAND
+                ? Pages.ofRows(page.parts().getFirst(), ask.frame(), tokens)
+                : Pages.outOfOrder(ask);
+    }
+
+    /** The table is the same from its last change on, so either end of that stretch may vouch for it. */
+    private @Nullable Response judgeChanges(long upTo) throws Refusal {
+        Verdict verdict = changes.isEmpty() || frames.orders(changes.getLast().stamp(), touched()) == Verdict.STAND
+                ? Verdict.STAND
+                : frames.orders(upTo, touched());
+        if (verdict == Verdict.STAND) {
+            return Pages.ofChanges(changes, upTo, more, tokens);
+        }
+        if (verdict == Verdict.RUN && changeBytes > MOST_BYTES) {
+            return Pages.outOfOrder(ask);
+        }
+        await(upTo);
+        if (verdict == Verdict.RUN && (more || node.timers().isDue(gatherAt))) {
+            whole = null;
+            long id = node.host().random().nextLong();
+            gathering =
+                    new Gathering(node, new AskExport(id, ask.service(), ask.table(), upTo, null, true), deadlineAt);
+            node.timers().wakeIn(0);
+        }
+        return null;
+    }
+
+    private void await(long frame) throws Refusal {
+        if (node.timers().isDue(deadlineAt)) {
+            throw new Refusal(
+                    Code.UNAVAILABLE,
+                    "the table's groups have not heard each other, so the order of their changes is unknown");
+        }
+        if (node.timers().isDue(seekAt)) {
+            seekAt = node.now() + 10 * PAUSE_MICROS;
+            frames.seek(frame, touched());
+        }
+        node.timers().wakeIn(PAUSE_MICROS);
+    }
+
+    private Heights touched() {
+        Heights touched = new Heights(0);
+        groups.stream().filter(node.topology()::hasGroup).forEach(group -> touched.add(group, 0));
+        return touched;
+    }
+}
