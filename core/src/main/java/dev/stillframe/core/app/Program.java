@@ -3,6 +3,7 @@ package dev.stillframe.core.app;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.Evolution;
+import dev.stillframe.core.sandbox.Cancellations;
 import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.Sandbox;
 import dev.stillframe.core.sandbox.ShardNumbers;
@@ -79,8 +80,16 @@ public final class Program {
 
     /** The calls in its jar that may depend on how a service's shards are numbered. */
     public List<String> usesOfShardNumbers(byte[] jar, ServiceType service) {
-        Class<?> type = List.copyOf(servicesByClass.keySet()).get(services.indexOf(service));
-        return ShardNumbers.uses(jar, type);
+        return ShardNumbers.uses(jar, classOf(service));
+    }
+
+    /** Whether a service's code in its jar may cancel a timer. */
+    public boolean cancelsTimers(byte[] jar, ServiceType service) {
+        return Cancellations.areMadeBy(jar, classOf(service));
+    }
+
+    private Class<?> classOf(ServiceType service) {
+        return List.copyOf(servicesByClass.keySet()).get(services.indexOf(service));
     }
 
     /** Whether it uses what release 0.2.0 cannot load. */

@@ -1,11 +1,14 @@
 package dev.stillframe.core.sandbox;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,15 @@ final class CallGraph {
         all.forEach(code -> bySignature
                 .computeIfAbsent(code.method().name + code.method().desc, _ -> new ArrayList<>())
                 .add(code));
+    }
+
+    /** Those of a jar that is known to load. */
+    static Classes classesOf(byte[] jar) {
+        try {
+            return Objects.requireNonNull(Classes.reach(JarReader.classFiles(jar), new Problems()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The call that an instruction makes, or that a lambda or a method reference stands for. */
@@ -86,7 +98,7 @@ final class CallGraph {
                 : made.methods.stream().map(method -> new Code(made, method)).filter(code -> !code.isStatic());
     }
 
-    private static boolean isLink(AbstractInsnNode instruction) {
+    static boolean isLink(AbstractInsnNode instruction) {
         return instruction instanceof InvokeDynamicInsnNode dynamic
                 && Entries.REFERENCE_TYPES.contains(
                         Type.getReturnType(dynamic.desc).getInternalName());

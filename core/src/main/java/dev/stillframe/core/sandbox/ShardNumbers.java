@@ -1,12 +1,9 @@
 package dev.stillframe.core.sandbox;
 
 import dev.stillframe.core.sandbox.CallGraph.Code;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +42,7 @@ public final class ShardNumbers {
 
     /** Each such call and its place, in a jar that is known to load. */
     public static List<String> uses(byte[] jar, Class<?> service) {
-        try {
-            Classes classes = Objects.requireNonNull(Classes.reach(JarReader.classFiles(jar), new Problems()));
-            return new ShardNumbers(classes, Type.getInternalName(service)).uses();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return new ShardNumbers(CallGraph.classesOf(jar), Type.getInternalName(service)).uses();
     }
 
     private List<String> uses() {

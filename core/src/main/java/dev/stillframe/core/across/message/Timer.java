@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Timer(
         Channel channel, long id, long dueMicros, int toGroup, Letter letter, OptionalLong ownerHash, boolean old) {
-    private static final int MOST_OLD_SEARCHED = 20_000;
+
     private static final int PAGE_ROWS = 100;
     private static final int PAGE_BYTES = 32 << 10;
 
@@ -130,14 +130,14 @@ public record Timer(
         return byId(state, shard, id + 1, most, false);
     }
 
-    /** Whether a shard has an old timer for another, or too many old ones to tell. The old ones have the lowest ids. */
-    public static boolean mayHaveOldOneForAnother(Rows state, String shard) {
-        List<Timer> old = byId(state, shard, 0, MOST_OLD_SEARCHED, false).stream()
-                .map(place -> at(state, shard, place))
-                .takeWhile(Timer::old)
-                .toList();
-        return old.size() == MOST_OLD_SEARCHED
-                || old.stream().anyMatch(timer -> !timer.channel.to().equals(shard));
+    /** The timers that a shard has set since the one with an id, in that order, a page at a time. The old ones come first. */
+    public static Stream<Timer> allSetSince(Rows state, String shard, long id) {
+        return Stream.iterate(
+                        setSince(state, shard, id, PAGE_ROWS),
+                        places -> !places.isEmpty(),
+                        places -> setSince(state, shard, places.getLast().id(), PAGE_ROWS))
+                .flatMap(List::stream)
+                .map(place -> at(state, shard, place));
     }
 
     public Timer on(Channel other) {

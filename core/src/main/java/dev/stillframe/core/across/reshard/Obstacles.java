@@ -83,13 +83,6 @@ final class Obstacles {
         if (unowned != null) {
             return unowned;
         }
-        // A shard that lies elsewhere may have only part of its rows here, since they are being copied or purged.
-        if (shards.stream()
-                .filter(shard -> shard.group() == group)
-                .anyMatch(shard -> Timer.mayHaveOldOneForAnother(state, shard.name()))) {
-            return "it has timers from before `stillframe upgrade`, and nothing says whose they are. Let them run, or"
-                    + " set them again. `stillframe timers list --from " + plan.service() + "` shows them";
-        }
         for (Move move : Move.all(state)) {
             if (move.phase() != Move.Phase.PURGING || (plan.covers(move.shard()) && !catalog.isShard(move.shard()))) {
                 return move.describe() + ": try again when that is done";

@@ -40,6 +40,7 @@ final class Participant {
     // These are about one resharding.
     private long id;
     private @Nullable Sorter sorter;
+    private @Nullable TimerCheck timers;
     private @Nullable String problem;
     private boolean caughtUp;
     private @Nullable Bookmark copyingFrom;
@@ -216,9 +217,13 @@ final class Participant {
         if (copy == null || problem != null) {
             return;
         }
-        caughtUp = copy.isWhole();
+        Rows state = state();
+        // The first look at the timers may be long, and must not run into the time for which updates are held.
+        caughtUp = copy.isWhole() && timers != null;
+        TimerCheck check = timers != null ? timers : new TimerCheck(own.plan(), rows.shards(), node.group(), state);
+        timers = check;
         copyingFrom = own.bookmark();
-        node.host().bulkWorker().submit(() -> rows.sort(copy.changes()), sorted -> {
+        node.host().bulkWorker().submit(() -> sort(rows, copy, check, state), sorted -> {
             if (id == own.plan().id() && sorted.misfit() != null) {
                 problem = sorted.misfit();
             } else if (id == own.plan().id()) {
@@ -228,6 +233,11 @@ final class Participant {
                         edit -> store(own, copy, sorted, edit));
             }
         });
+    }
+
+    private static Sorter.Sorted sort(Sorter rows, Copy copy, TimerCheck check, Rows state) {
+        String stray = check.obstacleIn(state);
+        return stray == null ? rows.sort(copy.changes()) : new Sorter.Sorted(List.of(), List.of(), stray);
     }
 
     private void store(Reshard from, Copy copy, Sorter.Sorted sorted, Steps.Edit edit) {
@@ -288,6 +298,7 @@ final class Participant {
         if (id != own.plan().id()) {
             id = own.plan().id();
             sorter = null;
+            timers = null;
             problem = null;
             caughtUp = false;
             copyingFrom = null;

@@ -1,0 +1,73 @@
+package dev.stillframe.core.across.reshard;
+
+import dev.stillframe.core.across.message.Timer;
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.state.Rows;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks through one group's timers of a service for one that a resharding could not put in the right shard, since nothing says
+ * whose it is. It reads each timer once, on one worker at a time.
+ */
+final class TimerCheck {
+    private final Plan plan;
+    private final ServiceType service;
+    private final List<String> shards;
+    private final byte[] jar;
+    /** By shard, the newest id that has passed. */
+    private final Map<String, Long> passed = new HashMap<>();
+
+    private @Nullable Boolean cancels;
+
+    TimerCheck(Plan plan, List<Shard> shards, int group, Rows state) {
+        this.plan = plan;
+        this.service = shards.getFirst().service();
+        this.shards = shards.stream()
+                .filter(shard -> shard.group() == group)
+                .map(Shard::name)
+                .toList();
+        this.jar = Objects.requireNonNull(
+                Jars.find(state, shards.getFirst().placement().release()));
+    }
+
+    /** Null if there is none among the timers that have been set since the last state. */
+    @Nullable
+    String obstacleIn(Rows state) {
+        for (String shard : shards) {
+            Timer stray = Timer.allSetSince(state, shard, passed.getOrDefault(shard, 0L))
+                    .takeWhile(timer -> timer.old() || mayMissItsCancel())
+                    .filter(this::isStray)
+                    .findFirst()
+                    .orElse(null);
+            if (stray != null) {
+                return "it has timers "
+                        + (stray.old() ? "from before `stillframe upgrade`" : "that were set with no shard key")
+                        + ", such as " + stray.id()
+                        + ", and nothing says whose they are. Let them run, or set them again in"
+                        + " updates that have one. `stillframe timers list --from " + plan.service() + "` shows them";
+            }
+            passed.put(shard, Timer.newestId(state, shard));
+        }
+        return null;
+    }
+
+    /** An old timer for another shard could also be overtaken by a later one of the same key. */
+    private boolean isStray(Timer timer) {
+        return (timer.old() && !timer.channel().to().equals(timer.channel().from()))
+                || (timer.ownerHash().isEmpty() && mayMissItsCancel());
+    }
+
+    /** A split may part such a timer from the row that holds its id. */
+    private boolean mayMissItsCancel() {
+        if (cancels == null) {
+            cancels = !plan.merges() && service.program().cancelsTimers(jar, service);
+        }
+        return cancels;
+    }
+}
