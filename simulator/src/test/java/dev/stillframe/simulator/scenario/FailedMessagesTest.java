@@ -9,6 +9,8 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Messages whose handler fails, and messages that a full group has no room for. */
@@ -166,20 +168,50 @@ class FailedMessagesTest {
     }
 
     @Test
-    void aDeleteRunsBehindMoreThanTheReserveHoldsAndFurtherBackThanTheWindow() {
+    void aDeleteRunsBehindMoreThanTheWindowHolds() {
+        Stage stage = full();
+        pay(stage, 1000, 4000, 200);
+        stage.update(0, "front.forget", 0).result();
+
+        stage.awaitOutcome(0, "back.has", 0, "false");
+        assertThat(ranFrom(stage, 1000))
+                .isEqualTo(IntStream.range(1000, 4000).boxed().toList());
+        assertThat(list(stage, 1).get("failed")).isEmpty();
+    }
+
+    @Test
+    void messagesThatOutgrowTheReserveWaitAndNoneOvertakesThem() {
         Stage stage = full();
         pay(stage, 1000, 4000, 2_000);
         stage.update(0, "front.forget", 0).result();
-        stage.awaitOutcome(0, "back.has", 0, "false");
+        stage.runFor(15_000);
 
-        long ran = stage.read(0, "back.order", "{}")
-                .result()
-                .valueStream()
-                .filter(key -> key.asInt() >= 1000)
-                .count();
-        assertThat(list(stage, 1).get("failed_count").asLong()).isPositive().isEqualTo(3000 - ran);
-        assertThat(list(stage, 1).at("/failed/0/code").asText()).isEqualTo("overloaded");
+        assertThat(ranFrom(stage, 1000)).hasSizeBetween(500, 1000);
+        assertThat(list(stage, 1).get("failed_count").asLong()).isZero();
+        assertThat(list(stage, 0).at("/waiting/0/cause").asText()).contains("memory limit");
+        assertThat(stage.read(0, "back.has", 0).outcome()).isEqualTo("true");
+
+        IntStream.range(1, 40)
+                .forEach(key -> stage.update(0, "back.remove", key).result());
+        stage.awaitOutcome(0, "back.has", 0, "false");
+        assertThat(ranFrom(stage, 1000))
+                .isEqualTo(IntStream.range(1000, 4000).boxed().toList());
         stage.assertUnharmed();
+    }
+
+    @Test
+    void anOperatorCanFreeAQueueThatFailedMessagesBlock() {
+        Stage stage =
+                new Stage(BUGGY, 2, Limits.DEFAULTS.with(Limit.FAILED_MESSAGE_HEAP_PERCENT, 1), SMALL_HEAP_BYTES, 1);
+        pay(stage, 0, 6000, 0);
+        stage.runFor(3_000);
+
+        assertThat(triage(stage, 1, Triage.Verb.SKIP, "front:back")).isPositive();
+        stage.runFor(3_000);
+
+        assertThat(list(stage, 0).get("waiting")).isEmpty();
+        assertThat(list(stage, 1).get("failed_count").asInt()).isEqualTo(3000);
+        assertThat(ranFrom(stage, 0)).hasSize(3000);
     }
 
     @Test
@@ -215,6 +247,15 @@ class FailedMessagesTest {
             assertThat(++key).isLessThan(1000);
         }
         return stage;
+    }
+
+    private static List<Integer> ranFrom(Stage stage, int firstKey) {
+        return stage.read(0, "back.order", "{}")
+                .result()
+                .valueStream()
+                .map(JsonNode::asInt)
+                .filter(key -> key >= firstKey)
+                .toList();
     }
 
     private static void pay(Stage stage, int from, int to, int bytes) {

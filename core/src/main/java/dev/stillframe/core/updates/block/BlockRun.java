@@ -139,7 +139,13 @@ public final class BlockRun {
         return base.bytes() + addedBytes + HeapBytes.of(effects.size());
     }
 
-    /** What one more reply would add to that. A block's replies share a row, which may come to need whole pages. */
+    /** About what a space took before this block. */
+    public long bytesBefore(StateKeys.Space space) {
+        byte[] prefix = space.key().toBytes();
+        return base.estimateBytes(prefix, StateKeys.after(prefix));
+    }
+
+    /** What one more reply would add to {@link #stateBytes}. A block's replies share a row, which may come to need whole pages. */
     public long growthByReply(int bytes) {
         return HeapBytes.of((long) effects.size() + bytes) - HeapBytes.of(effects.size());
     }

@@ -131,7 +131,7 @@ final class CallJob implements Job {
         if (ready == null || cut.holdsMessagesOf(ready.execution())) {
             return false;
         }
-        Room.check(leading, cut, ready, Room.Sender.CLIENT);
+        Room.checkCall(leading, cut, ready);
         if (key != null) {
             cut.keyRoom().checkAfterRun(request.service(), ready);
         }

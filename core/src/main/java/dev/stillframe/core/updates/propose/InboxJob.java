@@ -47,7 +47,7 @@ final class InboxJob implements Job {
     private long lastSent;
     private long droppedUpTo;
 
-    /** Messages before this one stand in the way of making room, so they use the reserve, or else fail. */
+    /** Messages before this one stand in the way of making room, so they may use the reserve. */
     private long makesRoom;
 
     /** Messages up to this one fail rather than wait, at an operator's word. */
@@ -205,12 +205,11 @@ final class InboxJob implements Job {
     private boolean admit(Cut cut, Message message, Trial.Ready ready) throws Refusal {
         boolean inTheWay = message.sequence() < makesRoom;
         try {
-            Room.checkMemory(leading, cut, ready, inTheWay);
+            Room.checkHandler(leading, cut, ready, message.letter(), inTheWay);
         } catch (Refusal e) {
-            if (inTheWay) {
-                return fail(cut, message, e.failure());
+            if (search == null && !inTheWay) {
+                search = new ShrinkSearch(leading);
             }
-            search = search != null ? search : new ShrinkSearch(leading);
             throw e;
         }
         boolean stuck = stuckSince != 0 && node.now() - stuckSince >= STUCK_MICROS;
@@ -281,7 +280,9 @@ final class InboxJob implements Job {
         Failure failure =
                 message.letter().callback() == null ? delivery.inputs().failure() : null;
         if (failure != null) {
-            long roomBytes = node.settings().heapShareBytes(Limit.FAILED_MESSAGE_HEAP_PERCENT);
+            long roomBytes = message.sequence() <= skippedUpTo && Room.admitsSkipped(leading, cut)
+                    ? Long.MAX_VALUE
+                    : node.settings().heapShareBytes(Limit.FAILED_MESSAGE_HEAP_PERCENT);
             if (!FailedMessages.keep(cut.writes(), new FailedMessage(message, failure, cut.stamp()), roomBytes)) {
                 return waitBecause("it fails, and " + Topology.groupName(node.group())
                         + " has no room for more failed messages ("

@@ -11,12 +11,15 @@ import dev.stillframe.core.across.message.Stalled;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.message.WaitingQueue;
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
@@ -108,14 +111,21 @@ public final class Mail {
                                 cut.run().state(),
                                 cut.stamp(),
                                 leading.courier().queues())));
-            case SKIP ->
-                new RequestJob(
-                        ticket,
-                        _ -> TriageJob.counted(inboxes.values().stream()
-                                .filter(inbox -> inbox.channel().toString().equals(triage.name()))
-                                .mapToLong(InboxJob::skip)
-                                .sum()));
+            case SKIP -> new RequestJob(ticket, cut -> skip(cut, triage.name()));
         };
+    }
+
+    private Answer skip(Cut cut, String queue) throws Refusal {
+        if (!Room.admitsSkipped(leading, cut)) {
+            throw new Refusal(
+                    Code.OVERLOADED,
+                    Topology.groupName(node.group()) + " has no memory left to keep the messages that would fail: "
+                            + "first drop failed messages, or delete rows");
+        }
+        return TriageJob.counted(inboxes.values().stream()
+                .filter(inbox -> inbox.channel().toString().equals(queue))
+                .mapToLong(InboxJob::skip)
+                .sum());
     }
 
     void ended(Job job) {

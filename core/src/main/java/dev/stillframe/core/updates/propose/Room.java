@@ -1,10 +1,13 @@
 package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.ledger.StateKeys.Space;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.Transaction;
@@ -14,13 +17,28 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
-/** Refuses what would outgrow a group's memory. Only the leader judges, so replicas with other heaps still agree. */
+/**
+ * Refuses what would outgrow a group's memory. Only the leader judges, so replicas with other heaps still agree.
+ *
+ * <p>Rows stop at the limit. Receipts and queued messages go away by themselves, and no delete can do without them, so
+ * they have a reserve above it. The more that an update does to make room, the more of the reserve it may use.
+ */
 final class Room {
-    /** A full group still keeps replies up to this size, or it could not answer a delete. */
-    private static final int SMALL_REPLY_BYTES = 4096;
+    // In percent of the limit.
+    private static final int CLIENT_RESERVE = 5;
+    private static final int HANDLER_RESERVE = 10;
+    private static final int DELETE_RESERVE = 15;
 
-    /** How far past the limit messages may take the state, if that lets one behind them shrink it. */
-    private static final int RESERVE_PERCENT = 10;
+    /** About what a receipt or a message takes beside its contents. */
+    private static final int ENTRY_BYTES = 64;
+
+    /** Clients may fill one in this many of the limit with long queues, so one that is down leaves room for rows. */
+    private static final int QUEUES_PART = 4;
+
+    private static final int SHORT_QUEUE_BYTES = 64 << 10;
+
+    private static final List<Space> PASSING = List.of(
+            Space.OUTGOING, Space.KEYED_BUNDLES, Space.ATTEMPT_BUNDLES, Space.KEYED_RECEIPTS, Space.ATTEMPT_RECEIPTS);
 
     private Room() {}
 
@@ -33,9 +51,21 @@ final class Room {
         STUCK_HANDLER
     }
 
-    static void check(Leading leading, Cut cut, Trial.Ready ready, Sender sender) throws Refusal {
-        checkMemory(leading, cut, ready, false);
-        checkQueues(leading, cut, ready, sender);
+    static void checkCall(Leading leading, Cut cut, Trial.Ready ready) throws Refusal {
+        checkMemory(leading, cut, ready, true, CLIENT_RESERVE, 0);
+        checkQueues(leading, cut, ready, Sender.CLIENT);
+    }
+
+    /** A message that is {@code inTheWay} of one that would make room may put rows into the reserve. */
+    static void checkHandler(Leading leading, Cut cut, Trial.Ready ready, Letter letter, boolean inTheWay)
+            throws Refusal {
+        checkMemory(leading, cut, ready, letter.callback() != null, HANDLER_RESERVE, inTheWay ? HANDLER_RESERVE : 0);
+    }
+
+    /** Whether failed messages may outgrow their share, as they do when an operator frees a queue. */
+    static boolean admitsSkipped(Leading leading, Cut cut) {
+        long limit = leading.node().settings().heapShareBytes(Limit.STATE_HEAP_PERCENT);
+        return cut.run().stateBytes() < limit + limit / 100 * DELETE_RESERVE;
     }
 
     static void checkQueues(Leading leading, Cut cut, Trial.Ready ready, Sender sender) throws Refusal {
@@ -59,22 +89,36 @@ final class Room {
             int slack = sender == Sender.CLIENT ? 1 : sender == Sender.STUCK_HANDLER && alive ? Integer.MAX_VALUE : 2;
             checkQueue(queue.getKey(), backlog.count(), queue.getValue().size(), Limit.QUEUED_MESSAGES, limits, slack);
             checkQueue(queue.getKey(), backlog.bytes(), bytes, Limit.QUEUED_MESSAGE_BYTES, limits, slack);
+            if (sender == Sender.CLIENT && backlog.bytes() > SHORT_QUEUE_BYTES) {
+                checkAllQueues(settings, cut, queue.getKey());
+            }
         }
     }
 
-    /** A reply counts, because the state keeps it for a retry or for a callback. */
-    static void checkMemory(Leading leading, Cut cut, Trial.Ready ready, boolean withReserve) throws Refusal {
+    private static void checkMemory(
+            Leading leading, Cut cut, Trial.Ready ready, boolean keepsReply, int reserve, int reserveForRows)
+            throws Refusal {
         Settings settings = leading.node().settings();
         long limit = settings.heapShareBytes(Limit.STATE_HEAP_PERCENT);
-        long reserve = withReserve ? limit / 100 * RESERVE_PERCENT : 0;
-        long free = Math.max(0, limit + reserve - cut.run().stateBytes());
+        long free = limit - cut.run().stateBytes();
         int replyBytes = Objects.requireNonNull(ready.execution().result()).size();
-        long growth = replyBytes > SMALL_REPLY_BYTES ? cut.run().growthByReply(replyBytes) : 0;
-        Transaction transaction = ready.execution().transaction();
-        if (ready.inputs().failure() == null && growth + transaction.addedBytes() > free) {
-            growth += transaction.growth();
+        long passing = keepsReply ? cut.run().growthByReply(ENTRY_BYTES + replyBytes) : 0;
+        long rows = 0;
+        if (ready.inputs().failure() == null) {
+            Transaction transaction = ready.execution().transaction();
+            for (Transaction.Posting posting : transaction.postings()) {
+                passing += HeapBytes.of(ENTRY_BYTES + posting.letter().bytes());
+            }
+            if (passing + transaction.addedBytes() <= free) {
+                return;
+            }
+            rows = transaction.growth();
         }
-        if (growth <= free) {
+        long growth = rows + passing;
+        boolean fits = rows > 0
+                ? growth <= free + limit / 100 * reserveForRows
+                : fitsReserve(cut, growth, free, limit / 100 * (rows < 0 ? DELETE_RESERVE : reserve));
+        if (fits) {
             return;
         }
         String group = Topology.groupName(settings.group());
@@ -84,6 +128,27 @@ final class Room {
                 : new Refusal(
                         Code.OVERLOADED,
                         group + " is at its memory limit" + setting + ", and takes no update that would grow it");
+    }
+
+    /** Rows that lie past the limit, as after a start on a smaller heap, take nothing from the reserve. */
+    private static boolean fitsReserve(Cut cut, long growth, long free, long reserveBytes) {
+        if (growth <= Math.max(0, free + reserveBytes)) {
+            return true;
+        }
+        long used = PASSING.stream().mapToLong(cut.run()::bytesBefore).sum();
+        return used + cut.run().addedBytes() + growth <= reserveBytes;
+    }
+
+    private static void checkAllQueues(Settings settings, Cut cut, Channel channel) throws Refusal {
+        long mostBytes = Math.max(
+                settings.heapShareBytes(Limit.STATE_HEAP_PERCENT) / QUEUES_PART,
+                2 * settings.limits().get(Limit.QUEUED_MESSAGE_BYTES));
+        if (cut.run().bytesBefore(Space.OUTGOING) > mostBytes) {
+            throw new Refusal(
+                    Code.OVERLOADED,
+                    "the queues of " + Topology.groupName(settings.group()) + " are full, and the one from "
+                            + channel.from() + " to " + channel.to() + " is long: its receiver is down or slow");
+        }
     }
 
     private static void checkQueue(Channel channel, long queued, long more, Limit limit, Limits limits, int slack)
