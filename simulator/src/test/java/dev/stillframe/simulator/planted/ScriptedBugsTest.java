@@ -1078,15 +1078,23 @@ class ScriptedBugsTest {
                             "if (stalled.wantedAfter() > 0)",
                             "if (stalled.wantedAfter() < 0)"),
                     "FailedMessagesTest",
-                    "aDeleteRunsBehindMoreThanTheReserveHoldsAndFurtherBackThanTheWindow"),
+                    "aDeleteRunsBehindMoreThanTheWindowHolds"),
             new Case(
                     new PlantedBug(
                             "A full group fails messages that are in nobody's way",
                             "updates/propose/InboxJob.java",
-                            "if (inTheWay)",
-                            "if (inTheWay || true)"),
+                            "if (search == null && !inTheWay) {",
+                            "if (!inTheWay) { return fail(cut, message, e.failure()); } if (search == null) {"),
                     "FailedMessagesTest",
                     "aFullGroupKeepsItsQueueInOrderAndSaysWhyItWaits"),
+            new Case(
+                    new PlantedBug(
+                            "A full group fails messages that are in the way of a delete",
+                            "updates/propose/InboxJob.java",
+                            "&& message.sequence() > skippedUpTo)",
+                            "&& message.sequence() > skippedUpTo && makesRoom == 0)"),
+                    "FailedMessagesTest",
+                    "messagesThatOutgrowTheReserveWaitAndNoneOvertakesThem"),
             new Case(
                     new PlantedBug(
                             "Due timers fill their queue",
