@@ -23,7 +23,7 @@ final class BackupCommand implements Runnable {
     public void run() {
         ClusterFolder folder = cluster.open();
         Backup backup = Progress.during("copying each group's state", () -> BackupRun.take(folder, path));
-        long inFlight = Progress.during("checking the copy", backup::check);
+        long inFlight = Progress.during("checking the copy", backup::finish);
         System.out.printf(
                 "Saved %d groups at frame %d in %s, with %d messages in flight.%n",
                 backup.topology().groupCount(), backup.frame(), path, inFlight);

@@ -107,6 +107,22 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
+    /** Refuses a copy of the cluster file from before a change that any of these nodes has taken. */
+    List<NodeStatus> requireCurrent(List<NodeStatus> nodes) {
+        if (nodes.stream().anyMatch(node -> node.epoch() > config.topology().epoch())) {
+            throw new ClusterException(
+                    "this copy of cluster.toml is out of date, since the cluster's nodes have changed. Use the one that was last changed");
+        }
+        return nodes;
+    }
+
+    /** A ready node, for a command that goes through the file's groups, and would miss any that it lacks. */
+    int readyForEveryGroup() {
+        int node = anyReady(config.members()).node();
+        requireCurrent(List.of(status(node)));
+        return node;
+    }
+
     /** The replica that leads the group in the newest term, if any says that it does. */
     public Optional<Member> leader(int group) {
         return status(config.membersOf(group)).stream()

@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.CheckpointFile;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -78,15 +79,31 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         return folder.resolve(Topology.groupName(group) + ".checkpoint");
     }
 
-    /** Reads and checks every group's state, one at a time, and returns how many messages were in flight. */
-    public long check() {
-        return check(_ -> {});
+    /** Checks the copies, and only then writes the manifest. Returns how many messages were in flight. */
+    public long finish() {
+        long inFlight = check(this::requireKnownVersion);
+        try {
+            writeManifest();
+        } catch (IOException e) {
+            throw ClusterException.of("cannot write a backup to " + path, e);
+        }
+        return inFlight;
     }
 
+    /** Its restored cluster would run under a version that cannot keep what it holds. */
+    private void requireKnownVersion(Header header) {
+        if (header.regime().version() > topology.version()) {
+            throw new ClusterException(
+                    "this copy of cluster.toml is from before `stillframe upgrade`. Back up again, with the one that was last changed");
+        }
+    }
+
+    /** Reads and checks every group's state, one at a time. */
     private long check(Consumer<Header> headers) {
         var audit = new ChannelAudit();
         for (int group : topology.groupNumbers()) {
             AppliedBlock block = read(group);
+            requireEveryHome(block);
             audit.add(block.state());
             headers.accept(block.header());
         }
@@ -95,6 +112,16 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         } catch (MalformedException e) {
             throw ClusterException.of(path.toString(), e);
         }
+    }
+
+    /** A state may name a group that has since been removed, but none that is newer than all of the backup's. */
+    private void requireEveryHome(AppliedBlock block) {
+        Homes.of(block.state()).moved().forEach((shard, home) -> {
+            if (home.group() >= topology.groupBound()) {
+                throw new ClusterException(path + " lacks " + Topology.groupName(home.group()) + ", to which " + shard
+                        + " was moved. It was taken with a cluster.toml from before that group was added");
+            }
+        });
     }
 
     /** Makes a cluster that goes on from this backup. It has a new secret, so it takes none of the old one's tokens. */
@@ -135,7 +162,7 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         return digests.get(topology.groupNumbers().indexOf(group));
     }
 
-    void writeManifest() throws IOException {
+    private void writeManifest() throws IOException {
         var text = new StringBuilder(
                 "# A backup of a Stillframe cluster. `stillframe restore` makes a new one from it.\n");
         text.append("format = " + FORMAT + "\nframe = " + frame + "\n");

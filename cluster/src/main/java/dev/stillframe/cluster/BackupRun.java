@@ -29,7 +29,7 @@ public final class BackupRun {
         this.path = path;
     }
 
-    /** The backup holds every update that was acknowledged before this call. The folder must be new or empty. */
+    /** The backup holds every update that was acknowledged before this call. The folder must be new or empty, and is a backup once {@link Backup#finish} has returned. */
     public static Backup take(ClusterFolder cluster, Path path) {
         try (var admin = new AdminClient(cluster)) {
             return new BackupRun(cluster.config(), admin, path).take();
@@ -54,9 +54,7 @@ public final class BackupRun {
         List<byte[]> digests = sources.stream()
                 .gather(Gatherers.mapConcurrent(sources.size(), (Member source) -> copy(source, frame)))
                 .toList();
-        var backup = new Backup(path, frame, config.topology(), config.limits(), digests);
-        backup.writeManifest();
-        return backup;
+        return new Backup(path, frame, config.topology(), config.limits(), digests);
     }
 
     /** A copy of the cluster file from before a group was added would leave that group's shards out. */
@@ -85,16 +83,17 @@ public final class BackupRun {
         var options = Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
         try (var out = new DataFile(file.toString(), FileChannel.open(file, options, PrivateFile.OWNER_ONLY))) {
             JsonNode pinned = admin.pin(source.node(), frame);
+            if (pinned.path("groups")
+                    .valueStream()
+                    .anyMatch(group -> !config.topology().hasGroup(group.asInt()))) {
+                throw new ClusterException(
+                        "this copy of cluster.toml lacks a group. Back up again, with the one that was last changed");
+            }
             for (int index = 0; index < pinned.path("parts").asInt(); index++) {
                 byte[] part = admin.pinnedPart(source.node(), frame, index);
                 out.write(out.size(), part, 0, part.length);
             }
             out.sync();
-            if (pinned.path("groups")
-                    .valueStream()
-                    .anyMatch(group -> !config.topology().hasGroup(group.asInt()))) {
-                throw new ClusterException("a group was added meanwhile. Back up again, with the newest cluster.toml");
-            }
             return HexFormat.of().parseHex(pinned.path("digest").asText());
         } catch (IOException | ClusterException e) {
             throw ClusterException.of("the backup in " + path + " is unfinished: copying from " + source.id(), e);

@@ -15,7 +15,7 @@ public final class Bootstrap {
     public static List<Integer> run(ClusterFolder cluster, Watch watch) {
         ClusterConfig config = cluster.config();
         try (var admin = new AdminClient(cluster)) {
-            List<NodeStatus> nodes = admin.status();
+            List<NodeStatus> nodes = admin.requireCurrent(admin.status());
             var empty = new ArrayList<Integer>();
             for (int group : config.topology().groupNumbers()) {
                 if (needsStart(group, nodes, config.topology())) {

@@ -92,6 +92,8 @@ public final class ClusterFile {
             if (!names.add(name)) {
                 throw table.wrong("name", "a name that no other key has");
             }
+            // Without these a key would be free, and they are the lines that a copy which was cut short lacks.
+            table.require("reads_only", "services");
             for (String field : table.has(OLD_HASH) ? List.of("sha256", OLD_HASH) : List.of("sha256")) {
                 keys.add(new ClientKey(
                         name,

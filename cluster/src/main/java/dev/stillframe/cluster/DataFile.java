@@ -7,9 +7,18 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 
 /** A file in a {@link DataFolder}. */
-record DataFile(String name, FileChannel channel) implements DiskFile {
+record DataFile(String name, FileChannel channel, Check afterSync) implements DiskFile {
     /** The JDK copies through a native buffer as large as the call, and each thread keeps its largest. */
     private static final int STEP_BYTES = 256 << 10;
+
+    /** Throws if a sync that succeeded has not made the file durable after all. */
+    interface Check {
+        void run() throws IOException;
+    }
+
+    DataFile(String name, FileChannel channel) {
+        this(name, channel, () -> {});
+    }
 
     @Override
     public long size() throws IOException {
@@ -47,6 +56,7 @@ record DataFile(String name, FileChannel channel) implements DiskFile {
     @Override
     public void sync() throws IOException {
         channel.force(false);
+        afterSync.run();
     }
 
     @Override

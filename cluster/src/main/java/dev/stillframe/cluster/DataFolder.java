@@ -1,6 +1,6 @@
 package dev.stillframe.cluster;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -10,22 +10,37 @@ import dev.stillframe.core.runtime.host.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** A replica's real disk: a private folder that one process at a time can hold. */
+/**
+ * A replica's real disk: a private folder that one process at a time can hold. It keeps to the folder that it opened,
+ * wherever that is moved, so a process that wakes after it was replaced cannot touch its successor's files.
+ */
 public final class DataFolder implements Disk, Closeable {
+    /** Earlier releases, and other machines that mount the folder, heed only this file's lock. */
     private static final String LOCK = "LOCK";
 
-    private final Path path;
-    private final FileChannel lock;
+    private static final String DRAFT = "text-draft";
+    private static final Path ITSELF = Path.of(".");
 
-    private DataFolder(Path path, FileChannel lock) {
-        this.path = path;
-        this.lock = lock;
+    private final SecureDirectoryStream<Path> folder;
+    private final List<Closeable> locks = new ArrayList<>();
+
+    private DataFolder(SecureDirectoryStream<Path> folder) {
+        this.folder = folder;
     }
 
     /** Takes the folder, and creates it if it is missing. The kernel lets go of it when the process dies. */
@@ -35,12 +50,40 @@ public final class DataFolder implements Disk, Closeable {
                     path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             sync(path.resolve(".."));
         }
-        FileChannel lock = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
-        if (lock.tryLock() == null) {
-            lock.close();
+        var data = new DataFolder(hold(path));
+        boolean locked = false;
+        try {
+            locked = data.tryToLock(path);
+        } finally {
+            if (!locked) {
+                data.close();
+            }
+        }
+        if (!locked) {
             throw new ClusterException(path + " is in use by another process: this node is already running");
         }
-        return new DataFolder(path, lock);
+        return data;
+    }
+
+    @SuppressWarnings("StreamResourceLeak") // It stays open for as long as the folder is in use.
+    private static SecureDirectoryStream<Path> hold(Path path) throws IOException {
+        DirectoryStream<Path> stream = Files.newDirectoryStream(path);
+        if (stream instanceof SecureDirectoryStream<Path> held) {
+            return held;
+        }
+        stream.close();
+        throw new IOException("this system cannot hold " + path + " open");
+    }
+
+    private boolean tryToLock(Path path) throws IOException {
+        FolderLock whole = FolderLock.tryToTake(path);
+        if (whole == null) {
+            return false;
+        }
+        locks.add(whole);
+        FileChannel file = channel(Path.of(LOCK), CREATE, WRITE);
+        locks.add(file);
+        return file.tryLock() != null;
     }
 
     /** Makes a folder and any missing parents, so that they outlast a loss of power. */
@@ -62,37 +105,98 @@ public final class DataFolder implements Disk, Closeable {
 
     @Override
     public List<String> list() throws IOException {
-        try (Stream<Path> files = Files.list(path)) {
-            return files.filter(Files::isRegularFile)
-                    .map(file -> file.getFileName().toString())
-                    .filter(name -> !name.equals(LOCK))
-                    .sorted()
-                    .toList();
+        var names = new ArrayList<String>();
+        try (DirectoryStream<Path> files = folder.newDirectoryStream(ITSELF)) {
+            for (Path file : files) {
+                String name = file.getFileName().toString();
+                BasicFileAttributes found = attributesOf(name);
+                if (found != null && found.isRegularFile() && !name.equals(LOCK)) {
+                    names.add(name);
+                }
+            }
+        }
+        return names.stream().sorted().toList();
+    }
+
+    /** A sync of the file fails once something else has deleted or replaced it, since no restart would find what it wrote. */
+    @Override
+    public DiskFile open(String name) throws IOException {
+        FileChannel channel = channel(Path.of(name), CREATE, READ, WRITE);
+        Object opened = keyOf(name);
+        return new DataFile(name, channel, () -> {
+            if (!Objects.equals(opened, keyOf(name))) {
+                throw new IOException(name + " was deleted or replaced while this node was using it");
+            }
+        });
+    }
+
+    /** A small file's text, or null if it is missing. */
+    public @Nullable String readText(String name) throws IOException {
+        if (attributesOf(name) == null) {
+            return null;
+        }
+        try (var file = new DataFile(name, channel(Path.of(name), READ))) {
+            byte[] bytes = new byte[Math.toIntExact(file.size())];
+            file.read(0, bytes, 0, bytes.length);
+            return new String(bytes, UTF_8);
         }
     }
 
-    @Override
-    public DiskFile open(String name) throws IOException {
-        return new DataFile(name, FileChannel.open(path.resolve(name), CREATE, READ, WRITE));
+    /** Replaces a small file, atomically and durably. One thread at a time may call this. */
+    public void writeText(String name, String text) throws IOException {
+        byte[] bytes = text.getBytes(UTF_8);
+        try (DiskFile draft = open(DRAFT)) {
+            draft.truncate(0);
+            draft.write(0, bytes, 0, bytes.length);
+            draft.sync();
+        }
+        rename(DRAFT, name);
+        syncFolder();
     }
 
     @Override
     public void rename(String from, String to) throws IOException {
-        Files.move(path.resolve(from), path.resolve(to), ATOMIC_MOVE);
+        folder.move(Path.of(from), folder, Path.of(to));
     }
 
     @Override
     public void delete(String name) throws IOException {
-        Files.deleteIfExists(path.resolve(name));
+        if (attributesOf(name) != null) {
+            folder.deleteFile(Path.of(name));
+        }
     }
 
     @Override
     public void syncFolder() throws IOException {
-        sync(path);
+        try (FileChannel channel = channel(ITSELF, READ)) {
+            channel.force(true);
+        }
     }
 
     @Override
     public void close() throws IOException {
-        lock.close();
+        try (folder) {
+            for (Closeable lock : locks.reversed()) {
+                lock.close();
+            }
+        }
+    }
+
+    private FileChannel channel(Path name, OpenOption... options) throws IOException {
+        return (FileChannel) folder.newByteChannel(name, Set.of(options));
+    }
+
+    private @Nullable Object keyOf(String name) throws IOException {
+        BasicFileAttributes found = attributesOf(name);
+        return found == null ? null : found.fileKey();
+    }
+
+    private @Nullable BasicFileAttributes attributesOf(String name) throws IOException {
+        try {
+            return folder.getFileAttributeView(Path.of(name), BasicFileAttributeView.class)
+                    .readAttributes();
+        } catch (NoSuchFileException _) {
+            return null;
+        }
     }
 }

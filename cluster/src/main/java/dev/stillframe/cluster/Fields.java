@@ -122,6 +122,13 @@ public final class Fields {
         return tables;
     }
 
+    /** Refuses a table that lacks any of these keys. */
+    void require(String... keys) {
+        for (String key : keys) {
+            required(key);
+        }
+    }
+
     public void done() {
         for (String key : keys()) {
             if (!asked.contains(key)) {

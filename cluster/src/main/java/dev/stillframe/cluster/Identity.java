@@ -3,23 +3,37 @@ package dev.stillframe.cluster;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.log.Vote;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * Whose data a data folder holds, and the topology that it was first written under. Later epochs are in the roster
  * beside it.
  *
+ * <p>It is kept under two names. That of {@link #NAME} is written only by a node, and the other names the cluster and the node.
+ * So a new cluster's folder that is copied over old data replaces neither, and the mix shows.
+ *
  * @param cluster a fingerprint of the cluster's secret
  * @param inferred whether the data is older than this file, which then took the cluster file's word
  */
 public record Identity(
-        String cluster, String node, int foundingGroups, long epoch, int groups, int replicas, boolean inferred) {
+        String cluster,
+        String node,
+        int foundingGroups,
+        long epoch,
+        int groups,
+        int replicas,
+        int version,
+        boolean inferred) {
     public static final String NAME = "identity.toml";
+    private static final String OWN_NAME = "identity-[0-9a-f]+-.*\\.toml";
+    private static final String START_AFRESH = "Move data/ away, and then copy this node's folder here again";
     private static final int FORMAT = 1;
     private static final int FINGERPRINT_BYTES = 8;
 
@@ -36,33 +50,67 @@ public record Identity(
                 topology.epoch(),
                 topology.groupNumbers().size(),
                 topology.replicas(),
+                topology.version(),
                 inferred);
     }
 
-    /** Throws if the node's data is another's. Returns false if it does not say whose it is. */
-    public static boolean check(NodeFolder folder) throws IOException {
-        Path file = folder.data().resolve(NAME);
-        if (!Files.exists(file)) {
+    /** Throws if any of the node's data is another's. Returns false if it does not say whose it is. */
+    public static boolean check(NodeFolder folder, DataFolder data) throws IOException {
+        Identity told = of(folder, false);
+        List<String> files = data.list();
+        List<String> marks = files.stream().filter(Identity::isMark).toList();
+        for (String mark : marks) {
+            try {
+                read(data, mark).requireFits(told);
+            } catch (ClusterException e) {
+                throw ClusterException.of(folder.data().resolve(mark).toString(), e);
+            }
+        }
+        if (marks.isEmpty()) {
             return false;
         }
-        try {
-            read(ClusterFile.fields(Files.readString(file))).requireFits(of(folder, false));
-            return true;
-        } catch (ClusterException e) {
-            throw ClusterException.of(file.toString(), e);
+        if (!marks.contains(NAME) && files.contains(Vote.FILE)) {
+            throw new ClusterException(folder.data() + " has been used, but has no " + NAME
+                    + ", so a new folder may have been copied over another cluster's data. " + START_AFRESH
+                    + ". If it has only lost that file, copy " + told.ownName() + " to that name");
         }
+        for (String name : List.of(NAME, told.ownName())) {
+            if (!marks.contains(name)) {
+                read(data, marks.getFirst()).write(data, name);
+            }
+        }
+        return true;
     }
 
     /** The replicas that each group had when the node's data was first written, or 0 if it does not say. */
-    public static int firstReplicas(NodeFolder folder) throws IOException {
-        Path file = folder.data().resolve(NAME);
-        return Files.exists(file) ? read(ClusterFile.fields(Files.readString(file))).replicas : 0;
+    public static int firstReplicas(DataFolder data) throws IOException {
+        return data.list().contains(NAME) ? read(data, NAME).replicas : 0;
     }
 
-    /** Marks the node's data as its own. */
-    public static void write(NodeFolder folder, boolean inferred) throws IOException {
+    public static boolean isMark(String file) {
+        return file.equals(NAME) || file.matches(OWN_NAME);
+    }
+
+    /** Marks data that a node has found in its folder as its own. */
+    public static void adopt(NodeFolder folder, DataFolder data, boolean inferred) throws IOException {
         Identity own = of(folder, inferred);
-        PrivateFile.write(folder.data().resolve(NAME), """
+        own.write(data, NAME);
+        own.write(data, own.ownName());
+    }
+
+    /** Marks a new node's first data. */
+    static void issue(NodeFolder folder, DataFolder data) throws IOException {
+        Identity own = of(folder, false);
+        own.write(data, own.ownName());
+    }
+
+    private String ownName() {
+        return "identity-" + cluster + "-" + node + ".toml";
+    }
+
+    /** Release 0.2.0 refuses a file that names a version. */
+    private void write(DataFolder data, String name) throws IOException {
+        String text = """
                 # Whose data this is.
                 format = %s
                 cluster = "%s"
@@ -71,13 +119,13 @@ public record Identity(
                 epoch = %s
                 groups = %s
                 replicas = %s
-                inferred = %s\
-                """.formatted(
-                FORMAT, own.cluster, own.node, own.foundingGroups, own.epoch, own.groups, own.replicas, inferred));
-        DataFolder.sync(folder.data());
+                inferred = %s
+                """.formatted(FORMAT, cluster, node, foundingGroups, epoch, groups, replicas, inferred);
+        data.writeText(name, version < Version.THIRD ? text : text + "version = " + version + "\n");
     }
 
-    private static Identity read(Fields fields) {
+    private static Identity read(DataFolder data, String name) throws IOException {
+        Fields fields = ClusterFile.fields(Objects.requireNonNullElse(data.readText(name), ""));
         fields.number("format", FORMAT, FORMAT);
         var identity = new Identity(
                 fields.text("cluster"),
@@ -86,6 +134,9 @@ public record Identity(
                 fields.number("epoch", 0, Long.MAX_VALUE),
                 (int) fields.number("groups", 1, Topology.MOST_GROUPS),
                 (int) fields.number("replicas", 1, Topology.MOST_REPLICAS),
+                fields.has("version")
+                        ? (int) fields.number("version", Version.FIRST, Integer.MAX_VALUE)
+                        : Version.FIRST,
                 fields.flag("inferred"));
         fields.done();
         return identity;
@@ -93,25 +144,28 @@ public record Identity(
 
     private void requireFits(Identity told) {
         if (!cluster.equals(told.cluster)) {
-            throw new ClusterException("this data was written by another cluster, whose cluster.key differs."
-                    + " To bring data into a new cluster, use `stillframe backup` and `stillframe restore`");
+            throw new ClusterException(
+                    "this data was written by another cluster, whose cluster.key differs." + " " + START_AFRESH
+                            + ". To bring data into a new cluster, use `stillframe backup` and `stillframe restore`");
         }
         if (!node.equals(told.node)) {
             throw new ClusterException("this is the data of " + node + ", not of " + told.node + ". Give " + told.node
                     + " its own, or none: it will then copy its group's state");
         }
         if (foundingGroups != told.foundingGroups
-                || (epoch == told.epoch && (groups != told.groups || replicas != told.replicas))) {
+                || (epoch == told.epoch
+                        && (groups != told.groups || replicas != told.replicas || version != told.version))) {
             throw new ClusterException("this data was written for " + shape() + ", and cluster.toml says "
-                    + told.shape() + ". Put the file back as it was, and use `stillframe group add` or"
-                    + " `stillframe replicas`"
+                    + told.shape() + ". Put the file back as it was, and use `stillframe group add`,"
+                    + " `stillframe replicas` or `stillframe upgrade`"
                     + (inferred
-                            ? ". If the file was wrong when this node was upgraded, and is right now, delete " + NAME
+                            ? ". If the file was wrong when this node was upgraded, and is right now, correct both identity files"
                             : ""));
         }
     }
 
     private String shape() {
-        return "groups = " + groups + ", replicas = " + replicas + ", founding_groups = " + foundingGroups;
+        return "groups = " + groups + ", replicas = " + replicas + ", founding_groups = " + foundingGroups
+                + ", version = " + version;
     }
 }

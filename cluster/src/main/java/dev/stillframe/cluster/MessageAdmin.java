@@ -36,7 +36,7 @@ public final class MessageAdmin {
 
     public static Answers ask(ClusterFolder folder, Triage triage) {
         try (var admin = new AdminClient(folder)) {
-            return ask(folder, admin, admin.anyReady(folder.config().members()).node(), triage);
+            return ask(folder, admin, admin.readyForEveryGroup(), triage);
         }
     }
 

@@ -11,6 +11,7 @@ import dev.stillframe.core.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.stream.Stream;
 
@@ -52,7 +53,7 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
             if (config.topology().isVoter(member.node())) {
                 Replica.format(data);
             }
-            Identity.write(this, false);
+            Identity.issue(this, data);
         } catch (IOException e) {
             throw ClusterException.of("cannot write " + data(), e);
         }
@@ -128,7 +129,13 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
 
     /** This node's Ed25519 private key. */
     public byte[] signingKey() {
-        return key(SIGNING_KEY);
+        byte[] key = key(SIGNING_KEY);
+        if (!Arrays.equals(Keys.publicKeyOf(key), member.publicKey())) {
+            throw new ClusterException(path.resolve(SIGNING_KEY)
+                    + " is damaged or another node's: it does not match the public_key of " + member.id() + " in "
+                    + ClusterFile.NAME + ". Copy both here again, or use `stillframe replace`");
+        }
+        return key;
     }
 
     public Path tlsKey() {

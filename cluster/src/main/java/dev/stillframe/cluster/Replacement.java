@@ -30,6 +30,9 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
         }
         try (var admin = new AdminClient(cluster)) {
             var issuer = new Issuer(cluster);
+            requireNoGroupAwaited(
+                    cluster.config(),
+                    admin.requireCurrent(admin.survey(cluster.config().members())));
             List<NodeStatus> group =
                     admin.status(voter ? cluster.config().membersOf(groupOf(cluster, old)) : List.of(old));
             if (group.stream().anyMatch(node -> node.member().node() == old.node() && !node.isDown())) {
@@ -68,6 +71,22 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
             NodeFolder folder = changed.node(old.node());
             issuer.issue(folder, signingKey);
             return new Done(folder, reasons);
+        }
+    }
+
+    /** The roster that it announces has the file's epoch, and would admit a group that has never run. */
+    private void requireNoGroupAwaited(ClusterConfig config, List<NodeStatus> nodes) {
+        List<Integer> joining = config.changes().moving();
+        boolean begun = nodes.stream()
+                .anyMatch(node -> !joining.contains(node.member().node())
+                        && node.epoch() == config.topology().epoch());
+        boolean awaited = nodes.stream()
+                .anyMatch(node -> joining.contains(node.member().node())
+                        && node.isDown()
+                        && !node.member().id().equals(id));
+        if (config.changes().unfinished().equals("group add") && !begun && awaited) {
+            throw new ClusterException(
+                    "`stillframe group add` has not finished. Start its nodes, or undo it with `stillframe group remove`");
         }
     }
 

@@ -49,6 +49,13 @@ public record Roster(Topology topology, List<Member> everyMember) {
         return new Roster(later.topology, List.copyOf(members));
     }
 
+    /** The same machines, as far as this epoch or an earlier one has them. */
+    public Roster under(Topology earlier) {
+        return earlier.epoch() < topology.epoch()
+                ? new Roster(earlier, List.copyOf(everyMember.subList(0, earlier.nodes())))
+                : this;
+    }
+
     /** -1 for a number that it has never heard of. */
     public int generationOf(int node) {
         return node < everyMember.size() ? everyMember.get(node).generation() : -1;

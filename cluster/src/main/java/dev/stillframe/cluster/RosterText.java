@@ -95,13 +95,18 @@ final class RosterText {
                 .filter(seat -> seat.hasGroup() && seat.kind() != Kind.GONE)
                 .count();
         requireCount(shape, voters);
+        long epoch = file.number("epoch", 0, Long.MAX_VALUE);
+        int voting = (int) file.number("voting", 1, shape.replicas());
+        if (epoch == 0 && voting != shape.replicas()) {
+            throw file.wrong("voting", shape.replicas() + " until `stillframe replicas` changes it");
+        }
         try {
             var topology = new Topology(
-                    file.number("epoch", 0, Long.MAX_VALUE),
+                    epoch,
                     version,
                     (int) file.number("founding_groups", 1, Topology.MOST_GROUPS),
                     shape.replicas(),
-                    (int) file.number("voting", 1, shape.replicas()),
+                    voting,
                     seats);
             return new Roster(
                     topology, listed.values().stream().map(Listed::member).toList());

@@ -44,7 +44,7 @@ public final class TimerAdmin implements AutoCloseable {
 
     /** All groups go on from where the densest has come to, so none misses a shard that has moved meanwhile. */
     private void inPages(Triage.Verb verb, TimerQuery query, BiPredicate<MessageAdmin.Answers, Timer.Place> goesOn) {
-        int node = admin.anyReady(folder.config().members()).node();
+        int node = admin.readyForEveryGroup();
         for (Timer.Place start = query.start(); start.isBefore(Timer.Place.END); ) {
             MessageAdmin.Answers answers = MessageAdmin.ask(
                     folder,

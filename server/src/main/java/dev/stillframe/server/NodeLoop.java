@@ -92,9 +92,10 @@ final class NodeLoop {
         long heapBytes = Runtime.getRuntime().maxMemory();
         nodeKeys = NodeKeys.read(folder);
         tls = new Tls.Latest(nodeKeys.tls());
-        disk = new FaultyDisk(DataFolder.lock(folder.data()));
-        boolean identified = Identity.check(folder);
-        rosterFile = new RosterFile(folder, disk);
+        DataFolder data = DataFolder.lock(folder.data());
+        disk = new FaultyDisk(data);
+        boolean identified = Identity.check(folder, data);
+        rosterFile = new RosterFile(folder, data);
         ClusterConfig config = rosterFile.load();
         settings = NodeSettings.of(folder, config, options);
         settings.rotate(nodeKeys.secrets());
@@ -106,7 +107,7 @@ final class NodeLoop {
         host = new RealHost(links, inbox, disk, loop, log, service);
         replica = Replica.start(settings, host);
         if (!identified) {
-            Adoption.adopt(folder, replica, () -> loop.run(ADOPTION_WAIT_NANOS));
+            Adoption.adopt(folder, data, replica, () -> loop.run(ADOPTION_WAIT_NANOS));
         }
         links.listen(address(self, self.linkPort()));
 

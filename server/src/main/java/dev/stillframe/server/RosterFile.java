@@ -2,23 +2,24 @@ package dev.stillframe.server;
 
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.DataFolder;
 import dev.stillframe.cluster.Identity;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
-import dev.stillframe.cluster.PrivateFile;
 import dev.stillframe.cluster.Roster;
-import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps the latest roster that a node has run under, which its copy of the cluster file may lack. */
-record RosterFile(NodeFolder folder, Disk disk) {
+record RosterFile(NodeFolder folder, DataFolder data) {
     private static final Logger LOG = LoggerFactory.getLogger(RosterFile.class);
     private static final String NAME = "roster.toml";
 
@@ -28,27 +29,29 @@ record RosterFile(NodeFolder folder, Disk disk) {
     /** Ends the process if this machine is no longer in the cluster. */
     ClusterConfig load() throws IOException {
         folder.requireHolds(folder.member());
+        Roster kept = read(NAME);
+        Roster heard = read(NEXT);
         Roster roster = folder.config().roster();
-        long keptEpoch = 0;
-        int keptReplicas = Identity.firstReplicas(folder);
-        if (Files.exists(path())) {
-            Roster kept = Roster.parse(Files.readAllBytes(path()), folder.config());
-            keptEpoch = kept.topology().epoch();
-            keptReplicas = kept.topology().replicas();
-            roster = roster.merge(kept);
-        }
-        Path next = folder.data().resolve(NEXT);
-        if (Files.exists(next)) {
-            roster = roster.merge(Roster.parse(Files.readAllBytes(next), folder.config()));
-        }
+        roster = kept == null ? roster : merge(roster, kept);
+        roster = heard == null ? roster : merge(roster, heard);
+        int keptReplicas =
+                kept == null ? Identity.firstReplicas(data) : kept.topology().replicas();
         if (roster.topology().isVoter(folder.member().node())
                 && roster.topology().hasOutgrown(keptReplicas)) {
             setDataAside("outgrown-" + roster.topology().epoch());
+        } else if (kept != null
+                && kept.topology().hasNode(folder.member().node())
+                && !folder.config().changes().unfinished().isEmpty()) {
+            // Only the command knows when its change may begin. If it has begun, the peers will say so.
+            roster = roster.under((heard == null ? kept : heard).topology());
         }
-        if (roster.topology().epoch() > keptEpoch) {
-            keep(roster);
+        // Under an older version, the first epoch can be followed only by the upgrade.
+        if (roster.topology().epoch() > 0 || roster.topology().version() >= Version.THIRD) {
+            if (kept == null || !Arrays.equals(kept.toBytes(), roster.toBytes())) {
+                keep(roster);
+            }
         }
-        disk.delete(NEXT);
+        data.delete(NEXT);
         requireOwnSeat(roster);
         if (!roster.topology().hasNode(folder.member().node())) {
             Halt.removed();
@@ -58,33 +61,46 @@ record RosterFile(NodeFolder folder, Disk disk) {
 
     /** It blocks the node for a sync, which is rare, and spares the links a state between knowing and remembering. */
     void keep(Roster roster) {
-        write(path(), roster);
+        write(NAME, roster);
     }
 
     void keepForNextStart(Roster roster) {
-        write(folder.data().resolve(NEXT), roster);
+        write(NEXT, roster);
     }
 
     /** Leaves the replica blank. A crash on the way does no harm, since the next start comes here again. */
     private void setDataAside(String name) throws IOException {
         Path aside = Files.createDirectories(folder.data().resolve(name));
-        for (String file : disk.list()) {
-            if (!List.of(NAME, NEXT, Identity.NAME).contains(file)) {
-                Files.move(folder.data().resolve(file), aside.resolve(file), StandardCopyOption.ATOMIC_MOVE);
+        for (String file : data.list()) {
+            if (!List.of(NAME, NEXT).contains(file) && !Identity.isMark(file)) {
+                data.rename(file, name + "/" + file);
             }
         }
-        disk.syncFolder();
+        data.syncFolder();
         LOG.warn(
                 "this disk is from when its group had one replica. Its files are now in {}, and it copies its peers' state",
                 aside);
     }
 
-    private void write(Path file, Roster roster) {
+    private @Nullable Roster read(String name) throws IOException {
+        String text = data.readText(name);
+        return text == null ? null : Roster.parse(text.getBytes(StandardCharsets.UTF_8), folder.config());
+    }
+
+    private Roster merge(Roster told, Roster kept) {
         try {
-            PrivateFile.write(file, new String(roster.toBytes(), StandardCharsets.UTF_8).strip());
-            disk.syncFolder();
-        } catch (IOException | ClusterException e) {
-            Halt.because(new IOException(e));
+            return told.merge(kept);
+        } catch (ClusterException e) {
+            throw ClusterException.of(
+                    "cluster.toml contradicts " + folder.data().resolve(NAME), e);
+        }
+    }
+
+    private void write(String name, Roster roster) {
+        try {
+            data.writeText(name, new String(roster.toBytes(), StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            Halt.because(e);
         }
         requireOwnSeat(roster);
     }
@@ -94,9 +110,5 @@ record RosterFile(NodeFolder folder, Disk disk) {
         if (holder.generation() > folder.member().generation()) {
             Halt.replacedBy(holder);
         }
-    }
-
-    private Path path() {
-        return folder.data().resolve(NAME);
     }
 }

@@ -113,6 +113,17 @@ public final class Replica {
         return Strays.shards(catalog(), voter().ledger.tip().state(), node.group());
     }
 
+    /** After {@link #replay}: the shards that the placement puts here, and that have no rows here. */
+    public List<String> rowlessShards() {
+        return Strays.rowless(catalog(), voter().ledger.tip().state(), node.group());
+    }
+
+    /** After {@link #replay}: whether a release after 0.1.0 has added to its data. */
+    public boolean hasNewerBlocks() {
+        return voter().ledger.tip().height() > 0
+                && voter().ledger.tip().header().format() > 1;
+    }
+
     /** What a new group starts with. */
     public byte[] founding() {
         return Founding.of(voter().ledger.certified());

@@ -7,7 +7,7 @@ import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import java.util.List;
 
-/** Finds rows in a group that the placement puts in another. */
+/** Compares the rows in a group with the placement. */
 final class Strays {
     private Strays() {}
 
@@ -15,6 +15,15 @@ final class Strays {
         return catalog.shards().stream()
                 .filter(shard ->
                         shard.group() != group && Move.find(state, shard.name()) == null && hasRows(shard, state))
+                .map(Shard::name)
+                .toList();
+    }
+
+    /** The shards that are placed in a group and have tables, but no rows there. */
+    static List<String> rowless(Catalog catalog, Rows state, int group) {
+        return catalog.shards().stream()
+                .filter(shard ->
+                        shard.group() == group && !shard.service().tables().isEmpty() && !hasRows(shard, state))
                 .map(Shard::name)
                 .toList();
     }

@@ -64,7 +64,11 @@ public final class Reports {
     void openApi(ClientKey caller, Consumer<Reply> done) {
         replica.run(it -> {
             Catalog catalog = it.catalog();
-            aside.reply(() -> OpenApi.render(catalog, caller, config.get().tls()), done);
+            if (catalog.shards().isEmpty() && !it.isReady()) {
+                done.accept(Reply.failure(Code.UNAVAILABLE, "this node does not know the applications yet"));
+            } else {
+                aside.reply(() -> OpenApi.render(catalog, caller, config.get().tls()), done);
+            }
         });
     }
 

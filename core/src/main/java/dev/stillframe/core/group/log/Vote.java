@@ -9,6 +9,8 @@ package dev.stillframe.core.group.log;
 public record Vote(long term, long campaign, boolean blank) {
     public static final long NOBODY = 0;
 
+    public static final String FILE = "vote";
+
     /** The file without which a disk that has never been used is blank. No running replica has one. */
     public static final String FIRST_FILE = "first-vote";
 

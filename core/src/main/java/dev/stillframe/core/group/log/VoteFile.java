@@ -7,7 +7,7 @@ import java.util.Optional;
 
 /** The vote on disk. It is replaced whole, so a bad checksum always means damage and never a torn write. */
 final class VoteFile {
-    static final String NAME = "vote";
+    static final String NAME = Vote.FILE;
     private static final int MAGIC = 0x5346564F; // "SFVO"
 
     private VoteFile() {}

@@ -1,0 +1,34 @@
+package dev.stillframe.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CutFileTest {
+    @Test
+    void noCutGivesTheLastKeyMoreRights(@TempDir Path dir) throws IOException {
+        String before =
+                ClusterFileText.of(ClusterPlan.loopback(1, 1, 7000).create(dir).config());
+        var key = new ClientKey("auditor", ClientKey.hash("secret"), false, false, true, List.of("reports"));
+        String whole = before + ClusterFileText.of(key);
+
+        for (int length = before.length(); length <= whole.length(); length++) {
+            assertThat(keysOf(whole.substring(0, length)))
+                    .filteredOn(each -> each.name().equals("auditor"))
+                    .allMatch(each -> each.readsOnly() && each.services().equals(key.services()));
+        }
+        assertThat(ClusterFile.parse(whole).clientKeys().getLast().name()).isEqualTo("auditor");
+    }
+
+    private static List<ClientKey> keysOf(String text) {
+        try {
+            return ClusterFile.parse(text).clientKeys();
+        } catch (IOException | ClusterException _) {
+            return List.of();
+        }
+    }
+}

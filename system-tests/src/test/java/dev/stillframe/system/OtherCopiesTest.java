@@ -1,0 +1,91 @@
+package dev.stillframe.system;
+
+import static dev.stillframe.system.Starts.edit;
+import static dev.stillframe.system.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.cluster.ClusterFile;
+import dev.stillframe.cluster.FreePorts;
+import dev.stillframe.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Copies of the cluster file that are behind the cluster, or ahead of it. */
+class OtherCopiesTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void noCommandLeavesOutAGroupThatItsFileLacks() throws IOException {
+        var plan = TestCluster.plan(1, 1).withFirstPort(FreePorts.find(4));
+        try (TestCluster cluster = TestCluster.start(plan, dir.resolve("cluster"))) {
+            Path folder = cluster.folder().path();
+            Path stale = deskOf(folder, "stale");
+            Cli.run("group", "add", "--wait-s", 0, "--cluster", folder).complaint();
+            cluster.nodes.follow();
+            Cli.run("group", "add", "--cluster", folder).output();
+            Cli.run("move", "cell-0", "g1", "--cluster", folder).output();
+
+            assertThat(List.of("messages list", "timers list", "bootstrap"))
+                    .allSatisfy(command ->
+                            assertThat(run(command, stale).complaint()).contains("out of date"));
+            run("messages list", folder).output();
+
+            // What an earlier release saved with the stale file.
+            Path backup = dir.resolve("backup");
+            Cli.run("backup", backup, "--cluster", folder).output();
+            edit(
+                    backup.resolve("backup.toml"),
+                    text -> text.replace("\ngroups = 2", "\ngroups = 1").replaceAll("g1 = .*\n", ""));
+            assertThat(Cli.run("restore", backup, "--dir", dir.resolve("never")).complaint())
+                    .contains("lacks g1", "cell-0");
+
+            Path older = deskOf(folder, "older");
+            edit(older.resolve(ClusterFile.NAME), text -> text.replace("version = 3", "version = 2"));
+            assertThat(Cli.run("backup", dir.resolve("unfit"), "--cluster", older)
+                            .complaint())
+                    .contains("from before `stillframe upgrade`");
+            assertThat(dir.resolve("unfit/backup.toml")).doesNotExist();
+        }
+    }
+
+    @Test
+    void neitherARestartNorAReplacementAdmitsAGroupThatHasNotStarted() {
+        var plan = TestCluster.plan(1, 2).withFirstPort(FreePorts.find(8));
+        try (var nodes = LocalCluster.start(plan.create(dir.resolve("cluster")), TestCluster.OPTIONS)) {
+            Path folder = nodes.folder().path();
+            eventually(
+                    "the group is agreed on",
+                    () -> run("group add --wait-s 1", folder).complaint().contains("new: "));
+
+            nodes.kill(1);
+            assertThat(run("replace g0-r1 --host 127.0.0.1", folder).complaint())
+                    .contains("`stillframe group add` has not finished");
+            nodes.start(1);
+            eventually("it is ready", () -> nodes.admin().status(1).isReady());
+            assertThat(nodes.admin().status()).allMatch(node -> node.epoch() == 0);
+
+            nodes.follow();
+            run("group add", folder).output();
+            assertThat(nodes.admin().status(1).epoch()).isOne();
+        }
+    }
+
+    private Path deskOf(Path folder, String name) throws IOException {
+        Path desk = Files.createDirectory(dir.resolve(name));
+        for (String file : List.of(ClusterFile.NAME, "admin.key")) {
+            Files.copy(folder.resolve(file), desk.resolve(file));
+        }
+        return desk;
+    }
+
+    private static Cli run(String command, Path folder) {
+        return Cli.run(Stream.concat(Stream.of(command.split(" ")), Stream.of("--cluster", folder))
+                .toArray());
+    }
+}
