@@ -6,6 +6,7 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.updates.block.Item;
+import org.jspecify.annotations.Nullable;
 
 /** One group's part in dropping a removed table or service. It deletes a few rows in each block, so updates go on. */
 final class DropJob implements Job {
@@ -15,6 +16,7 @@ final class DropJob implements Job {
     private final Ticket ticket;
     private final String name;
     private boolean begun;
+    private @Nullable DroppedMail mail;
 
     DropJob(Leading leading, Ticket ticket, String name) {
         this.leading = leading;
@@ -42,13 +44,31 @@ final class DropJob implements Job {
                 .findFirst()
                 .orElse(null);
         if (table == null) {
-            cut.reply(ticket, new Answer(new byte[0]));
-            return true;
+            return dropMail(cut, leftovers);
         }
         cut.add(new Item.Purge(table.prefix(), ROWS_PER_BLOCK));
         if (!table.hasRows(state)) {
             cut.add(new Item.Leave(leftovers.without(table)));
         }
         return false;
+    }
+
+    private boolean dropMail(Cut cut, Leftovers leftovers) {
+        Leftovers.Service service = leftovers.services().stream()
+                .filter(removed -> removed.name().equals(name) && removed.dropped())
+                .findAny()
+                .orElse(null);
+        if (service != null) {
+            mail = mail != null ? mail : new DroppedMail(leading, service);
+            if (!mail.advance(cut)) {
+                boolean late = ticket.deadlineAt() <= leading.node().now();
+                if (late) {
+                    cut.refuse(ticket, new Failure(Code.UNAVAILABLE, "messages to " + name + " still wait"));
+                }
+                return late;
+            }
+        }
+        cut.reply(ticket, new Answer(new byte[0]));
+        return true;
     }
 }

@@ -115,6 +115,18 @@ final class Readability {
         tryCall(shard(channel.from()), letter.callback(), ServiceMethod.Kind.CALLBACK, letter.context(), null);
     }
 
+    /** A message at one end of which is a dropped service would be taken for the returning one's. */
+    void requireNoneOf(List<String> dropped, String end) {
+        Shard shard = shard(end);
+        if (shard != null && dropped.contains(shard.service().name())) {
+            String name = shard.service().name();
+            obstacles.put(
+                    name,
+                    name + ": was dropped, but some of its messages are left; first finish with `stillframe drop "
+                            + name + "`");
+        }
+    }
+
     /** Only whether it would run with other values than were sent. It may still fail to run. */
     void tryTypesOf(Channel channel, Letter letter) {
         byte[] outcome = letter.reply() instanceof Result.Value(byte[] value) ? value : null;

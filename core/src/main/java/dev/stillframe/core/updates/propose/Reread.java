@@ -8,6 +8,7 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
@@ -44,6 +45,7 @@ final class Reread {
 
     private final Rows state;
     private final boolean rollback;
+    private final List<String> dropped;
     private final Readability lasting;
     private final Readability queued;
 
@@ -57,6 +59,10 @@ final class Reread {
         Program running = deployed == null ? null : deployed.program();
         this.state = state;
         this.rollback = rollback;
+        this.dropped = Leftovers.of(state).services().stream()
+                .filter(Leftovers.Service::dropped)
+                .map(Leftovers.Service::name)
+                .toList();
         this.lasting = new Readability(state, deployed, next, limits);
         this.queued = lasting.anew();
         doubtfulTables(running, next)
@@ -122,20 +128,34 @@ final class Reread {
 
     private void addQueues() {
         for (Channel channel : Channel.all(state)) {
-            sources.add(() -> channel.waiting(state).map(letter -> () -> queued.tryLetter(channel, letter)));
+            sources.add(() -> channel.waiting(state).map(letter -> () -> {
+                queued.requireNoneOf(dropped, channel.to());
+                if (letter.callback() != null) {
+                    queued.requireNoneOf(dropped, channel.from());
+                }
+                queued.tryLetter(channel, letter);
+            }));
         }
     }
 
     private void addTimersAndFailures() {
         for (String shard : Timer.shards(state)) {
-            sources.add(() -> Timer.all(state, shard).map(timer -> tryOf(timer.channel(), timer.letter())));
+            sources.add(() -> Timer.all(state, shard).map(timer -> () -> {
+                lasting.requireNoneOf(dropped, shard);
+                tryLasting(timer.channel(), timer.letter());
+            }));
         }
         sources.add(() -> FailedMessages.all(state)
-                .map(failed ->
-                        tryOf(failed.message().channel(), failed.message().letter())));
+                .map(failed -> () ->
+                        tryLasting(failed.message().channel(), failed.message().letter())));
     }
 
-    private Runnable tryOf(Channel channel, Letter letter) {
-        return rollback ? () -> lasting.tryTypesOf(channel, letter) : () -> lasting.tryLetter(channel, letter);
+    private void tryLasting(Channel channel, Letter letter) {
+        lasting.requireNoneOf(dropped, channel.to());
+        if (rollback) {
+            lasting.tryTypesOf(channel, letter);
+        } else {
+            lasting.tryLetter(channel, letter);
+        }
     }
 }
