@@ -13,10 +13,10 @@ final class Discovery {
     private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Nodes nodes;
-    private final Function<URI, CompletableFuture<JsonNode>> get;
+    private final Function<Address, CompletableFuture<JsonNode>> get;
     private long askAt = System.nanoTime();
 
-    Discovery(Nodes nodes, Function<URI, CompletableFuture<JsonNode>> get) {
+    Discovery(Nodes nodes, Function<Address, CompletableFuture<JsonNode>> get) {
         this.nodes = nodes;
         this.get = get;
     }
@@ -24,7 +24,7 @@ final class Discovery {
     /** Hears that a node is answering. */
     void reached(Address node) {
         if (isDue()) {
-            var _ = get.apply(node.resolve("/v1/nodes")).thenAccept(answer -> learn(node.url(), answer));
+            var _ = get.apply(node).thenAccept(answer -> learn(node.url(), answer));
         }
     }
 
@@ -47,6 +47,7 @@ final class Discovery {
             }
         }
         if (listed.stream().anyMatch(node -> node.url().equals(asked))) {
+            nodes.belongTo(answer.path("cluster").textValue());
             nodes.learn(listed);
         }
     }

@@ -1,6 +1,5 @@
 package dev.stillframe.client;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -10,40 +9,30 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.SerializerProvider;
-import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
-import com.fasterxml.jackson.databind.introspect.VirtualAnnotatedMember;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.module.SimpleModule;
-import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
-import com.fasterxml.jackson.databind.ser.impl.AttributePropertyWriter;
-import com.fasterxml.jackson.databind.util.SimpleBeanPropertyDefinition;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import com.fasterxml.jackson.datatype.jsr310.deser.YearMonthDeserializer;
 import com.fasterxml.jackson.datatype.jsr310.ser.YearMonthSerializer;
 import java.io.IOException;
+import java.lang.annotation.Annotation;
 import java.time.YearMonth;
 import java.time.format.DateTimeFormatter;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Jackson, set up to agree with a cluster's JSON, so that an application's own records work with no annotations. */
+/** Jackson, set up to agree with a cluster's JSON, so that an application's own records work as they are. */
 final class Json {
     /** The cluster bounds an answer's size. Jackson's own limits would refuse a valid one, such as a map with a long key. */
     private static final StreamReadConstraints ANY_LENGTH = StreamReadConstraints.builder()
@@ -61,8 +50,11 @@ final class Json {
                     new Jdk8Module(),
                     new JavaTimeModule(),
                     months(),
-                    Maps.module().addAbstractTypeMapping(Set.class, LinkedHashSet.class))
-            .annotationIntrospector(new Conventions())
+                    ownTypes(),
+                    Maps.module()
+                            .addSerializer(Set.class, new Order.SetWriter())
+                            .addAbstractTypeMapping(Set.class, LinkedHashSet.class))
+            .annotationIntrospector(new OnOtherTypesOnly())
             // A newer version of the application may have added fields.
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
@@ -119,72 +111,21 @@ final class Json {
         return Collections.unmodifiableMap(heights);
     }
 
-    /** A record is its components and nothing else, and one of a sealed interface names itself in {@code type}. */
-    private static final class Conventions extends JacksonAnnotationIntrospector {
-        private static final String DISCRIMINATOR = "type";
+    private static SimpleModule ownTypes() {
+        SimpleModule module = new SimpleModule("own types");
+        module.setSerializers(new OwnTypeWriters());
+        module.setDeserializers(new OwnTypeReaders());
+        module.setKeyDeserializers(new OwnTypeReaders.Keys());
+        return module;
+    }
 
+    /** A node reads no annotations, so on the types that it knows they must mean nothing here either. */
+    private static final class OnOtherTypesOnly extends JacksonAnnotationIntrospector {
         @Override
-        public boolean hasIgnoreMarker(AnnotatedMember member) {
-            boolean helper = member instanceof AnnotatedMethod
-                    && member.getDeclaringClass().isRecord()
-                    && !hasComponent(member.getDeclaringClass(), member.getName());
-            return helper || super.hasIgnoreMarker(member);
-        }
-
-        @Override
-        public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(MapperConfig<?> config, Annotated annotated) {
-            Class<?> type = annotated.getRawType();
-            if (!(annotated instanceof AnnotatedClass) || !(isFamily(type) || isVariant(type))) {
-                return super.findPolymorphicTypeInfo(config, annotated);
-            }
-            if (config instanceof SerializationConfig) {
-                return null;
-            }
-            Class<?> ifUnnamed = type.isRecord() ? type : null;
-            return JsonTypeInfo.Value.construct(
-                    JsonTypeInfo.Id.SIMPLE_NAME, JsonTypeInfo.As.PROPERTY, DISCRIMINATOR, ifUnnamed, false, null, null);
-        }
-
-        /** As a field of its own, since Jackson names a subtype only where erasure has left it the declared type. */
-        @Override
-        public void findAndAddVirtualProperties(
-                MapperConfig<?> config, AnnotatedClass type, List<BeanPropertyWriter> properties) {
-            super.findAndAddVirtualProperties(config, type, properties);
-            if (isVariant(type.getRawType())) {
-                JavaType text = config.constructType(String.class);
-                var field = SimpleBeanPropertyDefinition.construct(
-                        config, new VirtualAnnotatedMember(type, type.getRawType(), DISCRIMINATOR, text));
-                properties.addFirst(new AttributePropertyWriter(DISCRIMINATOR, field, type.getAnnotations(), text) {
-                    @Override
-                    protected Object value(Object variant, JsonGenerator out, SerializerProvider provider) {
-                        return variant.getClass().getSimpleName();
-                    }
-                });
-            }
-        }
-
-        @Override
-        public @Nullable List<NamedType> findSubtypes(Annotated annotated) {
-            return annotated instanceof AnnotatedClass && isFamily(annotated.getRawType())
-                    ? Arrays.stream(annotated.getRawType().getPermittedSubclasses())
-                            .map(NamedType::new)
-                            .toList()
-                    : super.findSubtypes(annotated);
-        }
-
-        private static boolean isFamily(Class<?> type) {
-            return type.isInterface() && type.isSealed();
-        }
-
-        private static boolean isVariant(Class<?> type) {
-            return type.isRecord()
-                    && Arrays.stream(type.getInterfaces()).anyMatch(Conventions::isFamily)
-                    && !hasComponent(type, DISCRIMINATOR);
-        }
-
-        private static boolean hasComponent(Class<?> record, String name) {
-            return Arrays.stream(record.getRecordComponents())
-                    .anyMatch(component -> component.getName().equals(name));
+        protected <A extends Annotation> @Nullable A _findAnnotation(Annotated annotated, Class<A> annotation) {
+            return annotated instanceof AnnotatedClass && Shapes.isOwn(annotated.getRawType())
+                    ? null
+                    : super._findAnnotation(annotated, annotation);
         }
     }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
@@ -31,7 +32,7 @@ final class Maps {
                     @Override
                     public JsonSerializer<?> modifyMapSerializer(
                             SerializationConfig config, MapType type, BeanDescription bean, JsonSerializer<?> usual) {
-                        return type.getKeyType().isJavaLangObject() || isListed(type) ? new Writer(type) : usual;
+                        return new Writer();
                     }
                 })
                 .setDeserializerModifier(new BeanDeserializerModifier() {
@@ -54,29 +55,26 @@ final class Maps {
         return key.isRecord() || key == Boolean.class;
     }
 
-    /** Where erasure has hidden the type of the keys, it goes by the first. */
+    /** It goes by the first key, since erasure hides their type. A node takes an empty object for any empty map. */
     private static final class Writer extends JsonSerializer<Map<?, ?>> {
-        private final MapType type;
-
-        Writer(MapType type) {
-            this.type = type;
-        }
-
         @Override
         public void serialize(Map<?, ?> map, JsonGenerator out, SerializerProvider provider) throws IOException {
-            if (isListed(type)
-                    || (!map.isEmpty()
-                            && isListed(map.keySet().iterator().next().getClass()))) {
+            List<Map.Entry<?, ?>> entries = Order.entriesOf(map);
+            if (entries.stream().anyMatch(entry -> entry.getKey() == null)) {
+                throw JsonMappingException.from(out, "a map's key is null");
+            }
+            if (!entries.isEmpty() && isListed(entries.getFirst().getKey().getClass())) {
                 provider.defaultSerializeValue(
-                        map.entrySet().stream()
+                        entries.stream()
                                 .map(entry -> new Entry<>(entry.getKey(), entry.getValue()))
                                 .toList(),
                         out);
                 return;
             }
             out.writeStartObject();
-            for (Map.Entry<?, ?> entry : map.entrySet()) {
-                provider.findKeySerializer(entry.getKey().getClass(), null).serialize(entry.getKey(), out, provider);
+            for (Map.Entry<?, ?> entry : entries) {
+                Object key = entry.getKey() instanceof Enum<?> constant ? constant.name() : entry.getKey();
+                provider.findKeySerializer(key.getClass(), null).serialize(key, out, provider);
                 provider.defaultSerializeValue(entry.getValue(), out);
             }
             out.writeEndObject();
@@ -88,6 +86,11 @@ final class Maps {
 
         Reader(MapType type) {
             this.type = type;
+        }
+
+        @Override
+        public Map<Object, Object> getEmptyValue(DeserializationContext context) {
+            return new LinkedHashMap<>();
         }
 
         @Override

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ final class Nodes {
 
     private List<Node> others = List.of();
     private long turn;
+    private @Nullable String cluster;
 
     Nodes(List<URI> given, int first, LongSupplier nanoClock) {
         this.given = given;
@@ -70,6 +72,16 @@ final class Nodes {
                 }
             }
         }
+    }
+
+    /** Takes the name of the cluster whose list it has. Nodes of 0.2.0 give none. */
+    synchronized void belongTo(@Nullable String name) {
+        cluster = name;
+    }
+
+    /** The cluster that a node must be of. One that the client was given may be of any, as after a restore. */
+    synchronized Optional<String> clusterOf(Address node) {
+        return given.contains(node.url()) ? Optional.empty() : Optional.ofNullable(cluster);
     }
 
     /** If every node is being avoided, picks the one whose time is up soonest. */

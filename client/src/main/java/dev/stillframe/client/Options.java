@@ -1,5 +1,6 @@
 package dev.stillframe.client;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ public record Options(
     public Options {
         if (!deadline.isPositive() || deadline.compareTo(MAX_DEADLINE) > 0) {
             throw new IllegalArgumentException("a deadline is above zero and 5 minutes at most, not " + deadline);
+        }
+        if (idempotencyKey != null && !StandardCharsets.UTF_8.newEncoder().canEncode(idempotencyKey)) {
+            throw new IllegalArgumentException("the idempotency key has half a surrogate pair");
         }
     }
 

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A call that has no result throws {@link CallException}. So does an interrupt, which stays set.
  */
 public final class StillframeClient implements AutoCloseable {
-    /** The JDK sends a question mark for these, or trims them, which would make different keys one. */
-    private static final Pattern ALTERED_IN_A_HEADER = Pattern.compile("^ +| +$|[^ -~]+");
+    /** What a header would alter, and what looks like the escape of that. Either would make different keys one. */
+    private static final Pattern ALTERED_IN_A_HEADER = Pattern.compile("^ +| +$|[^ -~]+|%(?=[0-9A-F]{2})");
 
     private static final String LOOPBACK = "localhost|127(\\.\\d+){3}|\\[::1]";
 
@@ -35,6 +35,7 @@ public final class StillframeClient implements AutoCloseable {
     private final Pace pace = new Pace(System::nanoTime);
     private final @Nullable Discovery discovery;
     private final Transport transport;
+    private final UnderWay underWay = new UnderWay();
     private final @Nullable String key;
     private @Nullable Token token;
 
@@ -43,7 +44,7 @@ public final class StillframeClient implements AutoCloseable {
         this.transport = new Transport(from.tls);
         this.key = from.key;
         this.discovery = from.discovers
-                ? new Discovery(nodes, url -> transport.get(authorized().uri(url)))
+                ? new Discovery(nodes, node -> transport.get(aimed(authorized(), node, "/v1/nodes")))
                 : null;
     }
 
@@ -108,8 +109,8 @@ public final class StillframeClient implements AutoCloseable {
         // Pages take longer than reads, and must not teach those to wait.
         Pace own = new Pace(System::nanoTime);
         return new Follower<>(
-                rest -> new Call(nodes, own, sender(authorized(), path + rest, null), null, Options.DEFAULT.deadline())
-                        .run(),
+                rest -> underWay.during(new Call(
+                        nodes, own, sender(authorized(), path + rest, null), null, Options.DEFAULT.deadline())::run),
                 key,
                 value,
                 position);
@@ -132,9 +133,10 @@ public final class StillframeClient implements AutoCloseable {
         token = null;
     }
 
-    /** Waits for attempts that are under way. */
+    /** Refuses new calls, and waits for those that are under way. */
     @Override
     public void close() {
+        underWay.close();
         transport.close();
     }
 
@@ -146,7 +148,7 @@ public final class StillframeClient implements AutoCloseable {
                         options.idempotencyKey(), () -> UUID.randomUUID().toString())
                 : null;
         Call.Sender sender = sender(head(options, idempotencyKey), path, Json.write(argument));
-        return new Call(nodes, pace, sender, idempotencyKey, options.deadline()).run();
+        return underWay.during(new Call(nodes, pace, sender, idempotencyKey, options.deadline())::run);
     }
 
     private Call.Sender sender(HttpRequest.Builder head, String path, byte @Nullable [] body) {
@@ -156,7 +158,7 @@ public final class StillframeClient implements AutoCloseable {
                 // The node gets less than we wait, so that its own account of a delay can still reach us.
                 String allowedMs = Long.toString(Math.max(1, waitMs - waitMs / 10));
                 return transport.begin(
-                        head.copy().uri(node.resolve(path)).header("Stillframe-Deadline-Ms", allowedMs), body, waitMs);
+                        aimed(head.copy(), node, path).header("Stillframe-Deadline-Ms", allowedMs), body, waitMs);
             }
 
             @Override
@@ -167,6 +169,12 @@ public final class StillframeClient implements AutoCloseable {
                 }
             }
         };
+    }
+
+    /** Another cluster may have taken the address of a node that this one lists, and must then refuse. */
+    private HttpRequest.Builder aimed(HttpRequest.Builder request, Address node, String path) {
+        nodes.clusterOf(node).ifPresent(cluster -> request.header("Stillframe-Cluster", cluster));
+        return request.uri(node.resolve(path));
     }
 
     /** Whether a key may be sent there. */

@@ -55,9 +55,6 @@ final class Transport implements AutoCloseable {
 
     /** With no argument it is a GET. */
     Flight begin(HttpRequest.Builder request, byte @Nullable [] argument, long waitMs) {
-        if (http.isTerminated()) {
-            throw new IllegalStateException("the client is closed");
-        }
         GatedBody body = new GatedBody(argument == null ? new byte[0] : argument);
         // A request's own timeout would stop counting once the answer's head has arrived.
         return new Flight(send(argument == null ? request.GET() : request.POST(body)), body, waitMs);

@@ -24,6 +24,9 @@ import java.util.Base64;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
@@ -311,6 +314,73 @@ class StillframeClientTest {
         assertThat(node.seen)
                 .map(seen -> seen.header("Idempotency-Key"))
                 .containsExactly("jos%C3%A9", "jos%C3%A8", "a b/c", "a b/c%20", "%E6%B3%A8%E6%96%87");
+    }
+
+    @Test
+    void aKeyThatIsSpeltLikeAnothersEscapesStaysDifferent() throws IOException {
+        MockNode node = node(answer(1, "null"));
+        StillframeClient client = client(node.url());
+
+        for (String key : List.of("josé", "jos%C3%A9", "7 ", "7%20", "7%2520", "50%", "%é")) {
+            client.update("cell-0", "put", null, Void.class, Options.DEFAULT.withIdempotencyKey(key));
+        }
+
+        assertThat(node.seen)
+                .map(seen -> seen.header("Idempotency-Key"))
+                .containsExactly("jos%C3%A9", "jos%25C3%25A9", "7%20", "7%2520", "7%252520", "50%", "%%C3%A9");
+    }
+
+    @Test
+    void aKeyWithHalfASurrogatePairIsRefused() {
+        assertThatThrownBy(() -> Options.DEFAULT.withIdempotencyKey("cut-\ud83d"))
+                .hasMessageContaining("half a surrogate pair");
+    }
+
+    @Test
+    void closingLetsAnUpdateInDoubtGoOnToItsAnswer() throws Exception {
+        var arrived = new CountDownLatch(1);
+        Thread closer = Thread.currentThread();
+        var closing = new AtomicBoolean();
+        Step lostOnceClosing = exchange -> {
+            arrived.countDown();
+            while (!closing.get() || closer.getState() == Thread.State.RUNNABLE) {
+                Thread.sleep(1);
+            }
+            exchange.close();
+        };
+        MockNode node = node(lostOnceClosing, refuse("unavailable"), refuse("unavailable"), answer(1, "7"));
+        StillframeClient client = client(node.url());
+        var update = CompletableFuture.supplyAsync(
+                () -> client.update("cell-0", "put", null, Integer.class), Thread::startVirtualThread);
+        arrived.await();
+
+        closing.set(true);
+        client.close();
+
+        assertThat(update.get().result()).isEqualTo(7);
+        assertThatThrownBy(() -> read(client)).hasMessage("the client is closed");
+    }
+
+    @Test
+    void aListedNodeIsToldWhichClusterIsMeantAndAGivenOneIsNot() throws Exception {
+        MockNode given = node(answer(1, "1"));
+        MockNode stranger =
+                node(exchange -> ("ours".equals(exchange.getRequestHeaders().getFirst("Stillframe-Cluster"))
+                                ? refuse("unavailable")
+                                : answer(9, "2"))
+                        .run(exchange));
+        given.nodes = "[{\"url\":\"%s\"},{\"url\":\"%s\",\"reader\":true}],\"cluster\":\"ours\""
+                .formatted(given.url(), stranger.url());
+        StillframeClient client = client(given.url());
+
+        for (int tries = 0; tries < 2_000 && stranger.seen.isEmpty(); tries++) {
+            client.forgetToken();
+            assertThat(read(client)).isEqualTo(1);
+            Thread.sleep(10);
+        }
+
+        assertThat(stranger.seen).isNotEmpty();
+        assertThat(given.seen).allMatch(seen -> seen.header("Stillframe-Cluster") == null);
     }
 
     /** Also writes the certificate to {@code ca.pem}. */

@@ -1,0 +1,51 @@
+package dev.stillframe.client;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.module.SimpleSerializers;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a record by its fields and a constant by its name, as a node does. */
+final class OwnTypeWriters extends SimpleSerializers {
+    @Override
+    public @Nullable JsonSerializer<?> findSerializer(SerializationConfig config, JavaType type, BeanDescription bean) {
+        Class<?> raw = type.getRawClass();
+        if (Shapes.isEnum(raw)) {
+            return new ConstantWriter();
+        }
+        return raw.isRecord() ? new RecordWriter(Shapes.isVariant(raw)) : null;
+    }
+
+    private static final class ConstantWriter extends JsonSerializer<Enum<?>> {
+        @Override
+        public void serialize(Enum<?> constant, JsonGenerator out, SerializerProvider provider) throws IOException {
+            out.writeString(constant.name());
+        }
+    }
+
+    private static final class RecordWriter extends JsonSerializer<Record> {
+        private final boolean variant;
+
+        RecordWriter(boolean variant) {
+            this.variant = variant;
+        }
+
+        @Override
+        public void serialize(Record record, JsonGenerator out, SerializerProvider provider) throws IOException {
+            out.writeStartObject();
+            if (variant) {
+                out.writeStringField(Shapes.DISCRIMINATOR, record.getClass().getSimpleName());
+            }
+            for (Field field : Shapes.fieldsOf(record.getClass())) {
+                provider.defaultSerializeField(field.getName(), Shapes.valueOf(field, record), out);
+            }
+            out.writeEndObject();
+        }
+    }
+}
