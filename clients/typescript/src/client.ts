@@ -11,8 +11,9 @@ import { type Answered, type Token, Transport } from "./transport.js";
 const DEFAULT_DEADLINE_MS = 10_000;
 /** Half the time for which a cluster keeps idempotency keys by default. A later retry could run an update twice. */
 const MAX_DEADLINE_MS = 300_000;
-/** A header cannot hold these as they are, and different keys must stay different. */
-const ALTERED_IN_A_HEADER = /^ +| +$|[^ -~]+/g;
+/** What a header would alter, and what looks like the escape of that. Either would make different keys one. */
+const ALTERED_IN_A_HEADER = /^ +| +$|[^ -~]+|%(?=[0-9A-F]{2})/g;
+const HALF_A_PAIR = /\p{Surrogate}/u;
 
 /** A cluster on loopback needs only its nodes. Any other needs a key and its authority too. */
 export interface ClientOptions {
@@ -81,7 +82,9 @@ export class StillframeClient {
     this.#authorization = key?.trim() ? { Authorization: `Bearer ${key.trim()}` } : {};
     this.#discovery = onlyGivenNodes
       ? undefined
-      : new Discovery(this.#nodes, (url) => this.#transport.get(url, this.#authorization));
+      : new Discovery(this.#nodes, (url) =>
+          this.#transport.get(`${url}/v1/nodes`, this.#aimed(url, this.#authorization)),
+        );
   }
 
   async read<R = unknown>(
@@ -102,6 +105,9 @@ export class StillframeClient {
     argument?: unknown,
     options: UpdateOptions = {},
   ): Promise<Answer<R>> {
+    if (HALF_A_PAIR.test(options.idempotencyKey ?? "")) {
+      throw new RangeError("the idempotency key has half a surrogate pair");
+    }
     return this.#call(["update", service, method], stringify(argument), options, {
       "Idempotency-Key": options.idempotencyKey ?? randomUUID(),
     });
@@ -190,13 +196,18 @@ export class StillframeClient {
       send: (url, waitMs, abandon) => {
         // The node gets less than we wait, so that its own account of a delay can still reach us.
         const allowed = { "Stillframe-Deadline-Ms": `${waitMs - Math.floor(waitMs / 10)}` };
-        return this.#transport.attempt(url + path, { ...headers, ...allowed }, text, waitMs, abandon);
+        return this.#transport.attempt(url + path, this.#aimed(url, { ...headers, ...allowed }), text, waitMs, abandon);
       },
       heard: (url, token) => {
         this.observe(token);
         this.#discovery?.reached(url);
       },
     };
+  }
+
+  /** Another cluster may have taken the address of a node that this one lists, and must then refuse. */
+  #aimed(url: string, headers: Record<string, string>): Record<string, string> {
+    return defined({ ...headers, "Stillframe-Cluster": this.#nodes.clusterOf(url) });
   }
 
   async #run(sender: Sender, idempotencyKey: string | undefined, deadlineMs: number): Promise<Answered> {

@@ -35,10 +35,10 @@ export class Discovery {
 
   /** A URL that the cluster does not list is a gateway's, and a client must not go round its gateway. */
   async #ask(url: string): Promise<void> {
-    const answer = (await this.get(`${url}/v1/nodes`)) as { nodes: Listed[] };
+    const answer = (await this.get(url)) as { cluster?: string; nodes: Listed[] };
     const listed = answer.nodes.map((node) => ({ ...node, url: nodeUrl(node.url) }));
     if (listed.some((node) => node.url === url)) {
-      this.nodes.learn(listed);
+      this.nodes.learn(listed, answer.cluster);
     }
   }
 }

@@ -29,6 +29,7 @@ export class Nodes {
   #readers: Node[] = [];
   #others: Node[] = [];
   #turn: number;
+  #cluster: string | undefined;
 
   constructor(given: readonly string[], first: number, clockMs: () => number) {
     this.#given = given;
@@ -38,7 +39,8 @@ export class Nodes {
   }
 
   /** Takes the cluster's list. The nodes that the client was given stay, in case all of those go. */
-  learn(listed: readonly Listed[]): void {
+  learn(listed: readonly Listed[], cluster?: string): void {
+    this.#cluster = cluster;
     const weights = new Map(this.#given.map((url) => [url, 0]));
     for (const { url, reader, weight = 1 } of listed) {
       weights.set(url, reader ? Math.max(1, weight) : 0);
@@ -49,6 +51,11 @@ export class Nodes {
     this.#readers = Array.from({ length: MOST_WEIGHT }, (_, round) =>
       all.filter((node) => round < (weights.get(node.url) ?? 0)),
     ).flat();
+  }
+
+  /** The cluster that a node must be of. One that the client was given may be of any, as after a restore. */
+  clusterOf(url: string): string | undefined {
+    return this.#given.includes(url) ? undefined : this.#cluster;
   }
 
   /** If every node is being avoided, picks the one whose time is up soonest. */

@@ -216,3 +216,30 @@ test("an overloaded cluster gets few more attempts than calls", async (t) => {
   );
   assert.ok(node.seen.length <= 200 + 100 + (performance.now() - began) / 50, `${node.seen.length} attempts`);
 });
+
+test("a key that is spelt like another's escapes stays different, and half a surrogate pair is refused", async (t) => {
+  const node = await mockNode(t, [answer(1, "null")]);
+  const update = (idempotencyKey: string) => clientOf(node).update("cell-0", "put", null, { idempotencyKey });
+  for (const key of ["josé", "jos%C3%A9", "7 ", "7%20", "7%2520", "50%", "%é"]) {
+    await update(key);
+  }
+  await assert.rejects(update("cut-\ud83d"), /half a surrogate pair/);
+  const sent = ["jos%C3%A9", "jos%25C3%25A9", "7%20", "7%2520", "7%252520", "50%", "%%C3%A9"];
+  assert.deepEqual(node.header("idempotency-key"), sent);
+});
+
+test("a listed node is told which cluster is meant, and a given one is not", async (t) => {
+  const given = await mockNode(t, [answer(1, "1")]);
+  const stranger = await mockNode(t, [
+    (response) =>
+      (response.req.headers["stillframe-cluster"] === "ours" ? refuse("unavailable") : answer(9, "2"))(response),
+  ]);
+  given.nodes.push({ url: given.url }, { url: stranger.url, reader: true });
+  const client = clientOf(given);
+  for (let tries = 0; tries < 10_000 && stranger.seen.length === 0; tries++) {
+    client.forgetToken();
+    assert.equal((await client.read("cell-0", "get")).result, 1);
+  }
+  assert.notEqual(stranger.seen.length, 0);
+  assert.ok(given.header("stillframe-cluster").every((name) => name === undefined));
+});

@@ -49,3 +49,39 @@ test("reads a string with millions of escapes, and the number after it", () => {
     assert.equal(number, 9007199254740993n);
   }
 });
+
+test("a Map keeps its order, also if its keys look like numbers", () => {
+  const ranked = [30, 10, 20];
+  assert.equal(stringify(new Map(ranked.map((id, rank) => [id, rank]))), '{"30":0,"10":1,"20":2}');
+  assert.equal(stringify([new Map(ranked.map((id) => [`${id}`, `${id}`]))]), '[{"30":"30","10":"10","20":"20"}]');
+});
+
+test("so does a map in a result, also when it is changed and sent back", () => {
+  const text = '{"top":{"30":1,"ann":{"2":9007199254740993,"1":"7"},"10":3}}';
+  const { top } = parse(text) as { top: Record<string, unknown> };
+  assert.deepEqual(Object.keys(top), ["30", "ann", "10"]);
+  assert.equal(top[10], 3);
+  assert.equal(stringify({ top }), text);
+
+  delete top[30];
+  top[5] = 4;
+  top.ann = 2;
+  assert.equal(JSON.stringify(top), '{"ann":2,"10":3,"5":4}');
+});
+
+test("a result whose order an object keeps is a plain one", () => {
+  const value = { 1: ["2", ":"], 2: { __proto__: null, a: '"3":' }, b: 0 };
+  assert.equal(JSON.stringify(structuredClone(parse(JSON.stringify(value)))), JSON.stringify(value));
+});
+
+test("a Buffer is bytes, a Date is a key, and a large whole number keeps its digits", () => {
+  assert.equal(stringify({ content: Buffer.from("hello") }), '{"content":"aGVsbG8="}');
+  assert.equal(stringify(Buffer.from("hello")), '"aGVsbG8="');
+  assert.equal(stringify(new Map([[new Date(0), Buffer.of(255)]])), '{"1970-01-01T00:00:00.000Z":"/w=="}');
+  assert.equal(stringify(2 ** 60), "1152921504606846976");
+});
+
+test("a Map is refused if two of its keys would be one, and sends a missing value as null", () => {
+  assert.throws(() => stringify(new Map<unknown, number>().set(1, 1).set("1", 2)), RangeError);
+  assert.equal(stringify(new Map([["a", undefined]])), '{"a":null}');
+});

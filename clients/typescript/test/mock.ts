@@ -46,7 +46,7 @@ export async function mockNode(t: TestContext, script: Step[], tls?: https.Serve
   const server = tls ? https.createServer(tls) : http.createServer();
   server.on("request", async (request, response) => {
     if (request.url?.endsWith("/v1/nodes")) {
-      response.end(JSON.stringify({ nodes }));
+      response.end(JSON.stringify({ cluster: "ours", nodes }));
       return;
     }
     seen.push({ path: request.url, headers: request.headers, body: await text(request) });
