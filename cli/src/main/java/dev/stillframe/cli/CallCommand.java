@@ -2,6 +2,9 @@ package dev.stillframe.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.stillframe.cluster.AdminClient;
@@ -16,7 +19,6 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
@@ -33,6 +35,15 @@ import picocli.CommandLine.Parameters;
         description = "Makes a read or an update, and prints the answer.",
         footer = "The token is kept in DIR/client.token, so each call sees the effects of those before it.")
 final class CallCommand implements Callable<Integer> {
+    /** A map's keys are names, and the cluster has bounded the reply's size already. */
+    private static final ObjectMapper ANY_REPLY = new ObjectMapper(JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNameLength(Integer.MAX_VALUE)
+                    .maxNumberLength(Integer.MAX_VALUE)
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .build())
+            .build());
+
     enum Kind {
         READ,
         UPDATE
@@ -88,7 +99,7 @@ final class CallCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         requireIntact();
         ClusterFolder folder = cluster.open();
-        Path tokenFile = folder.path().resolve("client.token");
+        TokenFile tokenFile = new TokenFile(folder.path().resolve("client.token"));
         String key =
                 keyFile != null ? PrivateFile.read(keyFile) : proof || trace ? folder.adminKey() : folder.clientKey();
         Duration timeout = Duration.ofMillis(folder.config().limits().get(Limit.MAX_DEADLINE_MS))
@@ -103,9 +114,9 @@ final class CallCommand implements Callable<Integer> {
                 throw inDoubt(
                         new ClusterException("status " + response.statusCode() + " in a reply that is not a node's"));
             }
-            JsonNode answer = new ObjectMapper().readTree(response.body());
+            JsonNode answer = parse(response.body());
             if (answer.has("token")) {
-                keepToken(tokenFile, answer.path("token").asText());
+                tokenFile.keep(answer.path("token").asText());
             }
             if (response.statusCode() != 200) {
                 throw failure(answer.path("error"), tokenFile);
@@ -123,8 +134,8 @@ final class CallCommand implements Callable<Integer> {
                     "the argument is not text in this locale's encoding, " + System.getProperty("native.encoding")
                             + ". Set LC_ALL=C.UTF-8, or give - and pipe it in as UTF-8");
         }
-        if (!idempotencyKey.matches("[ -~]*")) {
-            throw new ClusterException("the idempotency key must be one line of ASCII");
+        if (!idempotencyKey.matches("[ -~]*") || !idempotencyKey.equals(idempotencyKey.strip())) {
+            throw new ClusterException("the idempotency key must be one line of ASCII, with no space at either end");
         }
     }
 
@@ -147,16 +158,16 @@ final class CallCommand implements Callable<Integer> {
         return ". Try again with --idempotency-key " + idempotencyKey;
     }
 
-    /** The call has succeeded, and a failure now would have it made again. */
-    private static void keepToken(Path file, String token) {
+    private JsonNode parse(byte[] reply) {
         try {
-            PrivateFile.write(file, token);
-        } catch (ClusterException e) {
-            System.err.println("stillframe: the next call may not see this one's effects: " + e.getMessage());
+            // From text, since the parser of bytes refuses a name with half a surrogate pair.
+            return ANY_REPLY.readTree(new String(reply, UTF_8));
+        } catch (JsonProcessingException e) {
+            throw inDoubt(new ClusterException("a reply that is not a node's", e));
         }
     }
 
-    private HttpRequest.Builder request(AdminClient client, Member target, Path tokenFile) throws IOException {
+    private HttpRequest.Builder request(AdminClient client, Member target, TokenFile tokenFile) throws IOException {
         String path = String.join(
                 "/",
                 "/v1",
@@ -174,19 +185,20 @@ final class CallCommand implements Callable<Integer> {
             if (deadlineMs != null) {
                 request.header("Stillframe-Deadline-Ms", deadlineMs.toString());
             }
-            return Files.exists(tokenFile) ? request.header("Stillframe-Token", PrivateFile.read(tokenFile)) : request;
+            String token = tokenFile.read();
+            return token == null ? request : request.header("Stillframe-Token", token);
         } catch (IllegalArgumentException e) {
             throw new ClusterException("the key and the token must each be one line of ASCII", e);
         }
     }
 
-    private ClusterException failure(JsonNode error, Path tokenFile) {
+    private ClusterException failure(JsonNode error, TokenFile tokenFile) {
         String code = error.path("code").asText();
         String advice = "";
         if (code.equals(Code.OUTCOME_UNKNOWN.label())) {
             advice = howToRetry();
         } else if (code.equals(Code.BAD_TOKEN.label())) {
-            advice = ". Delete " + tokenFile + " to start without one";
+            advice = ". Delete " + tokenFile.path() + " to start without one";
         }
         return new ClusterException(code + ": " + error.path("message").asText() + advice);
     }

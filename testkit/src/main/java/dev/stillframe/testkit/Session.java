@@ -1,10 +1,13 @@
 package dev.stillframe.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,15 +37,26 @@ final class Session {
 
     /** Keeps an answer's token if it is the newest, and returns the JSON of its result. */
     byte[] accept(Answer answer) {
+        return accept(answer.json());
+    }
+
+    /** A service's refusal has a token too. */
+    void accept(Failure failure) {
+        if (failure.position() != null) {
+            accept(failure.position().getBytes(UTF_8));
+        }
+    }
+
+    private byte[] accept(byte[] json) {
         byte[] result = {};
         String itsToken = null;
         long itsFrame = 0;
-        try (JsonParser in = JSON.createParser(answer.json())) {
+        try (JsonParser in = JSON.createParser(json)) {
             in.nextToken();
             while (in.nextToken() == JsonToken.FIELD_NAME) {
                 in.nextToken();
                 switch (in.currentName()) {
-                    case "result" -> result = rawValue(in, answer.json());
+                    case "result" -> result = rawValue(in, json);
                     case "token" -> itsToken = in.getText();
                     case "frame" -> itsFrame = Long.parseLong(in.getText());
                     default -> in.skipChildren();

@@ -110,7 +110,10 @@ public sealed class TestClient permits TestCluster {
         return () -> {
             simulation.cluster.timeline().runUntil(() -> !response.isEmpty(), LONGEST_CALL_MICROS);
             return switch (response.getFirst()) {
-                case Failure failure -> throw new CallFailed(failure);
+                case Failure failure -> {
+                    session.accept(failure);
+                    throw new CallFailed(failure);
+                }
                 case Answer answer -> {
                     session.saw(settlings);
                     yield session.accept(answer);

@@ -145,6 +145,22 @@ class TestClusterTest {
     }
 
     @Test
+    @StillframeTest(value = Bank.class, groups = 1)
+    void aRejectionsTokenIsKeptToo(TestCluster cluster) {
+        TestGroup group = cluster.groupOf("fees");
+        TestNode slow = group.follower();
+        TestClient web = cluster.client("web");
+        web.read(Accounts::postings, "ann");
+        slow.lag(Duration.ofMillis(200));
+        cluster.via(group.leader()).update(Accounts::deposit, new Deposit("ann", 1));
+
+        assertThatThrownBy(() -> web.via(group.leader()).update(Accounts::transfer, new Transfer("ann", "bob", 2)))
+                .hasMessageStartingWith("rejected");
+
+        assertThat(web.via(slow).read(Accounts::postings, "ann")).containsExactly(1L);
+    }
+
+    @Test
     void aGroupWithoutAMajorityRefusesUntilItIsHealed(TestCluster cluster) {
         List<TestNode> replicas = cluster.groupOf("fees").replicas();
         replicas.get(0).pause();

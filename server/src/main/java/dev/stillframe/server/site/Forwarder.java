@@ -8,11 +8,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,9 +44,13 @@ final class Forwarder implements AutoCloseable {
         }
         HttpRequest.Builder request =
                 HttpRequest.newBuilder().timeout(PATIENCE).POST(HttpRequest.BodyPublishers.ofByteArray(body));
-        PASSED_HEADERS.stream()
-                .filter(headers::containsKey)
-                .forEach(name -> request.header(name, escape(headers.getFirst(name))));
+        for (String name : PASSED_HEADERS.stream().filter(headers::containsKey).toList()) {
+            // The JDK's client would send a question mark, and so make one idempotency key of many.
+            if (NOT_PRINTABLE_ASCII.matcher(headers.getFirst(name)).find()) {
+                return Reply.failure(Code.BAD_REQUEST, name + " must be printable ASCII");
+            }
+            request.header(name, headers.getFirst(name));
+        }
         for (int tries = 0; tries < nodes.size(); tries++) {
             int node = current.get();
             try {
@@ -66,13 +68,6 @@ final class Forwarder implements AutoCloseable {
             }
         }
         return Reply.failure(Code.UNAVAILABLE, "no node answers");
-    }
-
-    /** The JDK's client would send {@code ?} for what is not ASCII, and so make one idempotency key of many. */
-    private static String escape(String header) {
-        return NOT_PRINTABLE_ASCII
-                .matcher(header)
-                .replaceAll(part -> URLEncoder.encode(part.group(), StandardCharsets.UTF_8));
     }
 
     @Override

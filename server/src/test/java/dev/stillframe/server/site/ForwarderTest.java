@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ForwarderTest {
     @ParameterizedTest
-    @CsvSource({"order 1+1%, order 1+1%", "café, caf%C3%A9", "cafè, caf%C3%A8"})
-    void anIdempotencyKeyArrivesAsTheClientsWouldSendIt(String key, String arrived) throws IOException {
+    @CsvSource({"order 1+1%, order 1+1%", "caf%C3%A9, caf%C3%A9", "café, Idempotency-Key must be printable ASCII"})
+    void anIdempotencyKeyArrivesAsItWasSentOrIsRefused(String key, String heard) throws IOException {
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         node.createContext("/", exchange -> {
             try (exchange) {
@@ -38,7 +38,7 @@ class ForwarderTest {
             byte[] body = forwarder
                     .forward("/v1/update/a/b", Headers.of("Idempotency-Key", key), InputStream.nullInputStream())
                     .body();
-            assertThat(new String(body, ISO_8859_1)).isEqualTo(arrived);
+            assertThat(new String(body, ISO_8859_1)).contains(heard);
         } finally {
             node.stop(0);
         }

@@ -61,7 +61,7 @@ public final class Tokens {
         if (bytes.length != TOKEN_BYTES) {
             throw new Refusal(Code.BAD_TOKEN, "this is not a token: send back the \"token\" of an answer, unchanged");
         }
-        long frame = new Decoder(bytes, 1, Long.BYTES).i64();
+        long frame = frameIn(bytes);
         if (!MessageDigest.isEqual(bytes, sign(frame)) && !isOfAnotherSecret(bytes, frame)) {
             throw new Refusal(
                     Code.BAD_TOKEN,
@@ -70,15 +70,30 @@ public final class Tokens {
         return frame;
     }
 
+    /** The frame that a token names, unchecked, or 0 if it is no token. */
+    public static long claimedFrameOf(String token) {
+        byte[] bytes = decode(token);
+        return bytes.length == TOKEN_BYTES ? frameIn(bytes) : 0;
+    }
+
     /** Writes the fields that every answer has after its result, each after its comma. */
     public void writeJson(Heights heights, long frame, JsonOutput out) {
+        writeJson(heights, frame, frame, out);
+    }
+
+    /** The same, for a caller that has seen a frame which may be later, and whose token must not go back. */
+    public void writeJson(Heights heights, long frame, long seen, JsonOutput out) {
         out.bare(",\"heights\":");
         heights.writeJson(out);
         out.bare(",\"frame\":\"");
         out.number(frame);
         out.bare("\",\"token\":\"");
-        out.bare(issue(frame));
+        out.bare(issue(Math.max(frame, seen)));
         out.write('"');
+    }
+
+    private static long frameIn(byte[] token) {
+        return new Decoder(token, 1, Long.BYTES).i64();
     }
 
     private static byte[] decode(String token) {

@@ -64,8 +64,8 @@ public record Settled(
         out.varint(movedTo + 1L);
     }
 
-    /** What the client is told. */
-    Response reply(Tokens tokens) {
+    /** What a client is told whose token was of the frame {@code seen}. */
+    Response reply(Tokens tokens, long seen) {
         Place where = place;
         if (where == null) {
             return response;
@@ -73,7 +73,7 @@ public record Settled(
         JsonOutput.Text position = out -> {
             Heights heights = new Heights(0);
             heights.add(where.group(), where.height());
-            tokens.writeJson(heights, stamp, out);
+            tokens.writeJson(heights, stamp, seen, out);
             if (where.reads() != null) {
                 where.reads().writeJson(out);
             }

@@ -162,7 +162,7 @@ public final class Submissions {
             if (node.topology().hasGroup(settled.movedTo())) {
                 sendOn(settled.attempt().number(), submission, settled.movedTo());
             } else {
-                end(settled.attempt().number(), settled.reply(tokens), settled.stamp());
+                end(settled.attempt().number(), settled.reply(tokens, submission.after), settled.stamp());
             }
         }
     }
