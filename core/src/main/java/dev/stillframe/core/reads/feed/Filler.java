@@ -109,6 +109,7 @@ final class Filler {
         wanted.clear();
         planned = listed;
         feed.rows.table(Table.DEPLOYMENT);
+        feed.rows.table(Table.SKEW);
         for (Table table : feed.rows.tables()) {
             holdingOf(table);
         }

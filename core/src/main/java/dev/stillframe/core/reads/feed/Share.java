@@ -61,7 +61,7 @@ final class Share {
     private static boolean yieldsToHotRows(Holding table, double hotReadsPerByte, long roomBytes) {
         return !table.table.isScanned()
                 && table.bytes() > Math.max(roomBytes / SMALL_PART, Table.EMPTY_BYTES)
-                && table.table.id() != Table.DEPLOYMENT
+                && !table.table.isOfPlatform()
                 && readsPerByte(table) < hotReadsPerByte * (table.isBegun() ? HELD_PART : 1);
     }
 

@@ -12,6 +12,9 @@ public final class Table {
     /** The id of the table whose one row says which code a group runs. */
     public static final long DEPLOYMENT = 1;
 
+    /** The id of the table whose one row gives a group's time of day. */
+    public static final long SKEW = 2;
+
     /** What a table with no rows takes. */
     public static final long EMPTY_BYTES = 32;
 
@@ -54,13 +57,16 @@ public final class Table {
         if (length >= Long.BYTES && key[0] < 0) {
             return Keys.word(key, length, 0);
         }
-        boolean deployment = length >= 2 && key[0] == 0 && key[1] == StateKeys.Space.DEPLOYMENT.ordinal();
-        return deployment ? DEPLOYMENT : NONE;
+        int space = length >= 2 && key[0] == 0 ? key[1] : -1;
+        if (space == StateKeys.Space.DEPLOYMENT.ordinal()) {
+            return DEPLOYMENT;
+        }
+        return space == StateKeys.Space.SKEW.ordinal() ? SKEW : NONE;
     }
 
     /** No key follows the prefix -1, so that table would have no end. */
     static boolean canBeHeld(long id) {
-        return id < -1 || id == DEPLOYMENT;
+        return id < -1 || id == DEPLOYMENT || id == SKEW;
     }
 
     static int prefixLength(long id) {
@@ -70,7 +76,13 @@ public final class Table {
     public static byte[] prefixOf(long id) {
         return id < 0
                 ? new Encoder(Long.BYTES).i64(id).toBytes()
-                : StateKeys.Space.DEPLOYMENT.key().toBytes();
+                : (id == SKEW ? StateKeys.Space.SKEW : StateKeys.Space.DEPLOYMENT)
+                        .key()
+                        .toBytes();
+    }
+
+    public boolean isOfPlatform() {
+        return id > 0;
     }
 
     public long id() {
