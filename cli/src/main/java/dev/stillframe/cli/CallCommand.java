@@ -13,6 +13,7 @@ import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.PrivateFile;
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.codec.JsonText;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
 import java.io.IOException;
@@ -160,8 +161,7 @@ final class CallCommand implements Callable<Integer> {
 
     private JsonNode parse(byte[] reply) {
         try {
-            // From text, since the parser of bytes refuses a name with half a surrogate pair.
-            return ANY_REPLY.readTree(new String(reply, UTF_8));
+            return ANY_REPLY.readTree(JsonText.withSurrogatesUnescaped(new String(reply, UTF_8)));
         } catch (JsonProcessingException e) {
             throw inDoubt(new ClusterException("a reply that is not a node's", e));
         }

@@ -70,7 +70,7 @@ final class Flight {
 
     private static Attempt interpret(HttpResponse<String> response) {
         try {
-            JsonNode tree = Json.MAPPER.readTree(response.body());
+            JsonNode tree = Json.MAPPER.readTree(Json.parsable(response.body()));
             JsonNode error = tree.path("error");
             Token token = tokenOf(tree);
             boolean answers = tree.has("result") || tree.has("rows") || tree.has("changes");

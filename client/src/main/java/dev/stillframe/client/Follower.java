@@ -104,7 +104,7 @@ public final class Follower<K, V> {
 
     private List<Change<K, V>> read(Attempt.Answered answer, String field) {
         try {
-            return Json.MAPPER.readerFor(changesType).at(field).readValue(answer.json());
+            return Json.MAPPER.readerFor(changesType).at(field).readValue(Json.parsable(answer.json()));
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("the table's rows are not a " + changesType.toCanonical(), e);
         }

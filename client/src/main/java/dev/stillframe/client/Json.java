@@ -25,11 +25,14 @@ import java.lang.annotation.Annotation;
 import java.time.YearMonth;
 import java.time.format.DateTimeFormatter;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Jackson, set up to agree with a cluster's JSON, so that an application's own records work as they are. */
@@ -61,6 +64,9 @@ final class Json {
             .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS, SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS)
             .build();
 
+    private static final Pattern BACKSLASH_OR_SURROGATE =
+            Pattern.compile("\\\\(?:\\\\|u([dD][89a-fA-F]\\p{XDigit}{2}))");
+
     private Json() {}
 
     /** Jackson leaves the sign off a month beyond the year 9999. */
@@ -78,6 +84,15 @@ final class Json {
                 });
     }
 
+    /** A map's key may have half a surrogate pair. Jackson refuses its escape in a name, but takes the character itself. */
+    static String parsable(String json) {
+        return BACKSLASH_OR_SURROGATE
+                .matcher(json)
+                .replaceAll(escape -> escape.group(1) == null
+                        ? Matcher.quoteReplacement(escape.group())
+                        : Character.toString(HexFormat.fromHexDigits(escape.group(1))));
+    }
+
     static byte[] write(@Nullable Object argument) {
         try {
             return MAPPER.writeValueAsBytes(argument);
@@ -90,7 +105,7 @@ final class Json {
         JsonNode tree = answered.tree();
         try {
             // From the text, because the tree has rounded decimals to doubles.
-            R result = MAPPER.readerFor(resultType).at("/result").readValue(answered.json());
+            R result = MAPPER.readerFor(resultType).at("/result").readValue(parsable(answered.json()));
             return new Answer<>(
                     result,
                     answered.token(),

@@ -331,6 +331,17 @@ class StillframeClientTest {
     }
 
     @Test
+    void aResultsKeyMayBeHalfASurrogatePair() throws IOException {
+        MockNode node = node(answer(1, "{\"a\\uD83D\":1,\"\\\\ud83d\":2}"));
+
+        Answer<Map<String, Integer>> answer =
+                client(node.url()).update("cell-0", "put", null, new TypeReference<>() {}, Options.DEFAULT);
+
+        assertThat(answer.result()).isEqualTo(Map.of("a\ud83d", 1, "\\ud83d", 2));
+        assertThat(answer.json()).contains("a\\uD83D");
+    }
+
+    @Test
     void aKeyWithHalfASurrogatePairIsRefused() {
         assertThatThrownBy(() -> Options.DEFAULT.withIdempotencyKey("cut-\ud83d"))
                 .hasMessageContaining("half a surrogate pair");

@@ -2,15 +2,8 @@ package dev.stillframe.verifier;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
@@ -21,23 +14,9 @@ import java.util.stream.IntStream;
 
 /** A part of an answer, read strictly. Each error names its place. */
 record JsonValue(String path, JsonNode node) {
-    private static final int MOST_DEPTH = 500;
-
-    private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
-                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                    .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxNestingDepth(MOST_DEPTH)
-                            .maxNameLength(Integer.MAX_VALUE)
-                            .maxNumberLength(20_000)
-                            .build())
-                    .build())
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-            .build();
-
     static JsonValue parse(byte[] json) throws InvalidProof {
         try {
-            return new JsonValue("answer", MAPPER.readTree(json));
+            return new JsonValue("answer", JsonTrees.parse(json));
         } catch (IOException | NumberFormatException | ArithmeticException e) {
             String problem = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage();
             throw new InvalidProof("the answer is not JSON: " + problem);
@@ -106,10 +85,14 @@ record JsonValue(String path, JsonNode node) {
     /** Whether both are the same value. A tool that saves JSON may reorder fields, and spell numbers its own way. */
     boolean sameAs(JsonValue other) {
         return node.equals(
-                (one, another) -> one.isNumber() && another.isNumber()
+                (one, another) -> isExact(one) && isExact(another)
                         ? one.decimalValue().compareTo(another.decimalValue())
                         : one.equals(another) ? 0 : 1,
                 other.node);
+    }
+
+    private static boolean isExact(JsonNode value) {
+        return value.isNumber() && !value.equals(JsonTrees.NEGATIVE_ZERO);
     }
 
     void require(boolean holds, String expected) throws InvalidProof {

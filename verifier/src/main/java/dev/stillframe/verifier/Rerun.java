@@ -92,8 +92,8 @@ final class Rerun implements Source {
     private Chain runFrom(Catalog catalog, Chain.Opening bind, Proof.Call call, long frame) throws InvalidProof {
         opening = catalog;
         gap = null;
-        Chains chains = new Chains(
-                settings, this, new Footprint(settings.heapBytes()), new Counters(), () -> 0, ServiceLog.STANDARD);
+        Chains chains =
+                new Chains(settings, this, Footprint.ofLargestNode(), new Counters(), () -> 0, ServiceLog.STANDARD);
         Terms terms = new Terms(frame, Long.MAX_VALUE, Trail.outside(call.caller()), Budget.of(settings.limits()));
         Chain chain = chains.start(terms, Extras.NONE, bind, () -> {});
         chain.advance();

@@ -163,16 +163,24 @@ final class Shop {
     }
 
     byte[] publicKey(int node) {
+        return publicKey(cluster, node);
+    }
+
+    private static byte[] publicKey(SimulatedCluster cluster, int node) {
         return new Ed25519PrivateKeyParameters(cluster.machine(node).settings().signingKey())
                 .generatePublicKey()
                 .getEncoded();
     }
 
     PublicKeys keys() {
+        return keysOf(cluster);
+    }
+
+    static PublicKeys keysOf(SimulatedCluster cluster) {
         return new PublicKeys(
                 cluster.topology(),
                 IntStream.range(0, cluster.topology().nodes())
-                        .mapToObj(node -> List.of(publicKey(node)))
+                        .mapToObj(node -> List.of(publicKey(cluster, node)))
                         .toList());
     }
 

@@ -34,7 +34,7 @@ public final class Memory {
     public static final long LEAST_ANSWER_BYTES = Limits.MAX_JAR_BYTES;
 
     /** An answer may have to cross a link with its proof, and the largest batch is 64 MiB. */
-    private static final long MOST_ANSWER_BYTES = 48 << 20;
+    public static final long MOST_ANSWER_BYTES = 48 << 20;
 
     private static final long SMALL_CALL_BYTES = 256 << 10;
 

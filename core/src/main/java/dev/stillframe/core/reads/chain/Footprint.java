@@ -24,6 +24,13 @@ public final class Footprint {
         this.shareBytes = Math.max(LEAST_SHARE_BYTES, heapBytes / 100 * HEAP_PERCENT);
     }
 
+    /** Has room for whatever any node could answer. */
+    public static Footprint ofLargestNode() {
+        Footprint footprint = new Footprint(Long.MAX_VALUE);
+        footprint.room = new Room(Long.MAX_VALUE, Long.MAX_VALUE, Memory.MOST_ANSWER_BYTES);
+        return footprint;
+    }
+
     /** For the thread that owns the node's memory: reports the total, and learns the room. */
     public void reconcile(Memory memory) {
         memory.holds(Memory.Holder.CHAINS, 0);
