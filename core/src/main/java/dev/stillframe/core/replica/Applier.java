@@ -73,6 +73,10 @@ final class Applier {
     private boolean installing;
     private boolean diverged;
     private boolean emptied;
+
+    /** The log has lost entries that every state in memory rested on, so the disk's must be read again. */
+    private boolean reloadDue;
+
     private int lastLeader = -1;
     private int deposed = -1;
     private long deposedUntil;
@@ -103,7 +107,7 @@ final class Applier {
 
             @Override
             public @Nullable Checkpoint offer() {
-                return hasState() && ledger.certified().isSound()
+                return mayServe() && ledger.certified().isSound()
                         ? ledger.certified().checkpoint()
                         : null;
             }
@@ -143,7 +147,12 @@ final class Applier {
         return diverged;
     }
 
-    /** Whether the ledger holds a state that may be served. */
+    /** Whether the ledger holds a certified state that may be served. */
+    boolean mayServe() {
+        return hasState() && ledger.hasCertifiedState();
+    }
+
+    /** Whether the ledger holds a state that the log can go on from. */
     boolean hasState() {
         return !diverged && !emptied;
     }
@@ -154,7 +163,10 @@ final class Applier {
     }
 
     void truncateFrom(long height) {
-        ledger.truncateFrom(height);
+        if (!ledger.truncateFrom(height)) {
+            empty();
+            reloadDue = true;
+        }
         deploymentHeight = -1;
     }
 
@@ -175,6 +187,10 @@ final class Applier {
 
     /** Appends the log's new entries to the ledger, as many as fit in a turn. */
     void catchUp() {
+        // A leader that has begun to propose sends messages from that state, and waits for certificates instead.
+        if (!raft.isLeader() || ledger.certified().header().term() != raft.term()) {
+            ledger.releaseCertified();
+        }
 
         long untilMicros = node.now() + TURN_MICROS;
         for (int taken = 0;
@@ -272,7 +288,9 @@ final class Applier {
             deposedUntil = node.now() + DEPOSED_MICROS;
             lastLeader = raft.leader();
         }
-        if (!installing && (diverged || neededHeight > ledger.certified().height())) {
+        if (reloadDue) {
+            reload();
+        } else if (!installing && (diverged || neededHeight > ledger.certified().height())) {
             transfer.fetch(lowestUseful(), peerToAskLast());
             makeRoom();
         } else if (transfer.isFetching()) {
@@ -312,10 +330,33 @@ final class Applier {
                 && (diverged || neededHeight > raft.lastIndex())
                 && ledger.newestState().bytes() > node.settings().heapBytes() / 100 * KEPT_STATE_PERCENT) {
             neededHeight = lowestUseful();
-            emptied = true;
-            ledger.reset(blockOf(null));
-            deploymentHeight = -1;
+            empty();
         }
+    }
+
+    private void empty() {
+        emptied = true;
+        ledger.reset(blockOf(null));
+        deploymentHeight = -1;
+    }
+
+    /** A peer's state that is being saved does as well, and so does one that must be fetched because the disk's is damaged. */
+    private void reload() {
+        if (installing || checkpoints.isSaving()) {
+            return;
+        }
+        transfer.cancel();
+        installing = true;
+        checkpoints.reload(saved -> {
+            AppliedBlock block = blockOf(saved.orElse(null));
+            if (block.height() + 1 >= raft.firstIndex()) {
+                startFrom(block);
+            } else {
+                installing = false;
+                reloadDue = false;
+                needCheckpoint(raft.firstIndex() - 1);
+            }
+        });
     }
 
     /** One is taken soon after commands of format 1 have run, so that they never run again. */
@@ -329,12 +370,24 @@ final class Applier {
         return (loggedBytes >= threshold
                         || (ranOldUpdates && ledger.certified().header().format() > 1))
                 && !checkpoints.isSaving()
+                && mayServe()
                 && ledger.certified().height() >= raft.firstIndex()
                 && ledger.certified().isSound();
     }
 
     private long lowestUseful() {
         return Math.max(neededHeight, ledger.certified().height() + (diverged ? 0 : 1));
+    }
+
+    private void startFrom(AppliedBlock block) {
+        ledger.reset(block);
+        history.reset(block.height());
+        installing = false;
+        emptied = false;
+        reloadDue = false;
+        loggedBytes = 0;
+        deploymentHeight = -1;
+        rebuilt.run();
     }
 
     private void install(Checkpoint checkpoint) {
@@ -346,14 +399,8 @@ final class Applier {
 
         checkpoints.save(checkpoint, () -> {
             raft.restore(positionOf(block));
-            ledger.reset(block);
-            history.reset(block.height());
-            installing = false;
+            startFrom(block);
             diverged = false;
-            emptied = false;
-            loggedBytes = 0;
-            deploymentHeight = -1;
-            rebuilt.run();
             node.counters().increment(Counter.STATE_TRANSFERS);
             LOG.info("took the state of height {} from a peer", block.height());
         });

@@ -80,7 +80,7 @@ final class Replication implements Raft.Events {
 
     /** Whether this replica may answer from its own state. */
     boolean isServing() {
-        return raft.joined() && applier.hasState();
+        return raft.joined() && applier.mayServe();
     }
 
     /** The leader's part, if this replica leads and has committed an entry of its term. */
@@ -144,7 +144,8 @@ final class Replication implements Raft.Events {
 
     /** The first half of a turn: takes in what consensus has decided. */
     void absorb(Inquiries inquiries) {
-        applier.history().trim(ledger.certified().height());
+        applier.history()
+                .trim(Math.max(ledger.certified().height(), ledger.oldest().height()));
         applier.catchUp();
         if (!applier.isRebuilding()) {
             reproducer.turn();

@@ -8,6 +8,8 @@ import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +59,24 @@ public final class Checkpoints {
         }
         deleteAllBut(null);
         return null;
+    }
+
+    /** Reads the last one that was saved again, on the worker, or finds it missing or damaged. No save may be under way. */
+    public void reload(Consumer<Optional<Checkpoint>> done) {
+        worker.submit(this::readLast, done);
+    }
+
+    private Optional<Checkpoint> readLast() throws IOException {
+        List<String> names = finishedFiles();
+        if (names.isEmpty()) {
+            return Optional.empty();
+        }
+        try (DiskFile file = disk.open(names.getLast())) {
+            return Optional.of(CheckpointFile.read(file));
+        } catch (MalformedException e) {
+            LOG.warn("{} is damaged: {}", names.getLast(), e.getMessage());
+            return Optional.empty();
+        }
     }
 
     /** Saves run in order, and the last one wins whatever its height. */

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * tip, they come from log entries that a new leader may still replace.
  *
  * <p>A replay runs far ahead of certification, and cannot keep all that it passes. The window then moves on without the
- * certified height, and nothing is served until a height in the window is certified.
+ * certified height, and nothing is served until a height in the window is certified. That height's state would keep all
+ * that the replay overwrites, so the ledger can {@linkplain #releaseCertified let go} of it.
  */
 public final class Ledger {
     private static final int MOST_UNCERTIFIED = 4096;
@@ -28,6 +29,7 @@ public final class Ledger {
     /** The newest height whose state has been worked out. The oldest height has its state too. */
     private AppliedBlock applied;
 
+    private boolean released;
     private long unappliedBytes;
     private boolean damaged;
     private long retainedBytes;
@@ -51,6 +53,24 @@ public final class Ledger {
     public AppliedBlock certified() {
         owner.check();
         return certified;
+    }
+
+    /** Whether the window has moved on without the certified height. */
+    public boolean hasPassedCertified() {
+        return certified.height() < oldest().height();
+    }
+
+    /** If the window has passed the certified height, keeps only its header, with an empty state that nobody may serve. */
+    public void releaseCertified() {
+        dropExcess();
+        if (!released && hasPassedCertified()) {
+            released = true;
+            certified = AppliedBlock.base(certified.header(), Snapshot.EMPTY);
+        }
+    }
+
+    public boolean hasCertifiedState() {
+        return !released;
     }
 
     public AppliedBlock tip() {
@@ -146,20 +166,24 @@ public final class Ledger {
         } else {
             unappliedBytes += block.changedBytes();
         }
-        if (retainedBytes > 2 * windowBytes) {
-            dropOldest(block.height(), Long.MIN_VALUE);
-        }
+        dropExcess();
         if (block.height() - Math.max(certified.height(), oldest().height()) > MOST_UNCERTIFIED) {
             dropOldest(block.height() - MOST_UNCERTIFIED / 2, Long.MAX_VALUE);
         }
     }
 
-    /** Drops the heights whose log entries were replaced, and perhaps more, which must then be applied again. */
-    public void truncateFrom(long height) {
+    /**
+     * Drops the heights whose log entries were replaced, and perhaps more, which must then be applied again. Returns false,
+     * and changes nothing, if it has no state from before them, and so must be {@link #reset}.
+     */
+    public boolean truncateFrom(long height) {
         if (height <= certified.height()) {
             throw new IllegalStateException("the log lost certified height " + height);
         }
         if (height <= oldest().height()) {
+            if (released) {
+                return false;
+            }
             reset(certified);
         }
         while (tip().height() >= height) {
@@ -167,6 +191,7 @@ public final class Ledger {
             retainedBytes -= blocks.removeLast().copiedBytes();
         }
         findApplied();
+        return true;
     }
 
     /** Tells its one listener which height is about to become the oldest, while those before it are still there. */
@@ -179,6 +204,7 @@ public final class Ledger {
         owner.check();
         if (height > certified.height() && height >= oldest().height()) {
             certified = blocks.get(indexOf(height));
+            released = false;
 
             dropOldest(height, certified.stamp() - windowMicros);
         }
@@ -195,6 +221,7 @@ public final class Ledger {
         unappliedBytes = 0;
         damaged = !base.isSound();
         certified = base;
+        released = false;
         retainedBytes = 0;
         replacedAt = Math.max(replacedAt, base.stamp());
     }
@@ -212,6 +239,12 @@ public final class Ledger {
         damaged |= !block.isSound();
         if (block.height() > applied.height()) {
             findApplied();
+        }
+    }
+
+    private void dropExcess() {
+        if (retainedBytes > 2 * windowBytes) {
+            dropOldest(tip().height(), Long.MIN_VALUE);
         }
     }
 

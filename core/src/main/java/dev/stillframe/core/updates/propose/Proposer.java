@@ -358,6 +358,7 @@ public final class Proposer {
                 && pipeline.hasRoom()
                 && (pipeline.size() < MOST_UNLOGGED_IN_A_CROWD || !horizon.isCrowded())
                 && ledger.tip().height() == raft.lastIndex()
+                && !ledger.hasPassedCertified()
                 && pipeline.tip().height() - ledger.certified().height() < MOST_UNCERTIFIED;
     }
 
