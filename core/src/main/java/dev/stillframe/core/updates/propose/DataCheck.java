@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes sure that a release can read all that its group will hold when it is activated. First its {@linkplain Fences
  * fence} goes up, and then it {@linkplain Reread reads} what was there before. If the fence has lapsed by the activation,
- * both are done again.
+ * both are done again. Only a leader minds a fence, so one can stand under cluster version 2, though 0.2.0 ignores it.
  */
 final class DataCheck {
     /** A fence outlives its deployer by this much, which is enough for both rounds. */
@@ -39,19 +39,13 @@ final class DataCheck {
     List<String> obstacles(Cut cut, Placement next) {
         Release release = next.release();
         Placement deployed = cut.run().catalog().placementOf(release.application());
-        if (cut.run().regime().version() >= Version.THIRD) {
-            if (Reread.isNeeded(deployed, next)) {
-                return behindFence(cut, deployed, next);
-            }
-            if (!activating) {
-                Candidates.put(cut.writes(), Candidate.unfenced(release));
-            }
-            return List.of();
+        if (Reread.isNeeded(deployed, next)) {
+            return behindFence(cut, deployed, next);
         }
-        Reread.Verdict verdict = activating
-                ? Reread.Verdict.READABLE
-                : rereads.verdict(leading.ledger().tip().state(), deployed, next, 0, false);
-        return verdict == null ? null : verdict.obstacles();
+        if (!activating && cut.run().regime().version() >= Version.THIRD) {
+            Candidates.put(cut.writes(), Candidate.unfenced(release));
+        }
+        return List.of();
     }
 
     private @Nullable List<String> behindFence(Cut cut, @Nullable Placement deployed, Placement next) {
@@ -69,9 +63,11 @@ final class DataCheck {
             return List.of();
         }
         Rows logged = leading.ledger().tip().state();
+        // Under cluster version 2, a timer that cannot run would hold up its queue.
+        boolean rollback = cut.run().regime().version() >= Version.THIRD && PastReleases.includes(logged, release);
         Reread.Verdict verdict = leading.ledger().tip().stamp() < known.fromStamp()
                 ? null
-                : rereads.verdict(logged, deployed, next, known.fromStamp(), PastReleases.includes(logged, release));
+                : rereads.verdict(logged, deployed, next, known.fromStamp(), rollback);
         if (verdict == null || (verdict.mayPass() && cut.stamp() < known.fromStamp() + DRAIN_MICROS)) {
             return null;
         }

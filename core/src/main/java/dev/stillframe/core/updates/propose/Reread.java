@@ -39,9 +39,7 @@ final class Reread {
     private static final int VALUE_STEPS = 50;
 
     /** @param mayPass whether all that stands in the way is messages in queues */
-    record Verdict(List<String> obstacles, boolean mayPass) {
-        static final Verdict READABLE = new Verdict(List.of(), false);
-    }
+    record Verdict(List<String> obstacles, boolean mayPass) {}
 
     private final Rows state;
     private final boolean rollback;

@@ -11,12 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's {@link Reread}s, one for each application at most. They run on the bulk worker, a slice at a time. One may
- * outlast its deployment's deadline, and then the next deployment of that jar takes its verdict.
+ * outlast its deployment's deadline, and then the next deployment of that jar takes its verdict, if its fence has stood since.
  */
 final class Rereads {
-    /** A verdict that has lain for longer says too little about the rows of today. */
-    private static final long KEPT_MICROS = 600_000_000;
-
     private static final class Progress {
         final Release next;
         final @Nullable Release deployed;
@@ -24,8 +21,6 @@ final class Rereads {
         final long fencedAt;
 
         Reread.@Nullable Verdict verdict;
-
-        long endedAt;
 
         Progress(Release next, @Nullable Release deployed, long fencedAt) {
             this.fencedAt = fencedAt;
@@ -59,8 +54,7 @@ final class Rereads {
         if (progress != null
                 && progress.next.equals(next.release())
                 && Objects.equals(progress.deployed, running)
-                && progress.fencedAt == fencedAt
-                && node.now() - progress.endedAt < KEPT_MICROS) {
+                && progress.fencedAt == fencedAt) {
             byApplication.remove(application);
             return progress.verdict;
         }
@@ -83,7 +77,6 @@ final class Rereads {
         node.host().bulkWorker().submit(reread::advance, ended -> {
             if (ended) {
                 progress.verdict = reread.verdict();
-                progress.endedAt = node.now();
             } else {
                 advance(reread, progress);
             }
