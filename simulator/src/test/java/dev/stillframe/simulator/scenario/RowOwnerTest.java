@@ -6,11 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
-import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -132,16 +131,15 @@ class RowOwnerTest {
 
     @Test
     void aRowThatStrayedDuringTheDeploymentUndoesAReshardingUntilItIsDeleted() {
-        // Under this cluster version no fence keeps such a row out.
-        var old = new Topology(0, Version.FIRST, 2, 3, 3, new Topology(2, 3).seats());
-        var stage = new Stage(SILENT, old, Limits.DEFAULTS, 256 << 20, 1);
-        var release = new Release("shop", Release.versionOf(BY_TENANT), 1);
-        List.of(0, 1).forEach(group -> stage.administer(0, group, new Command.Install(release, BY_TENANT)));
+        // The fence keeps such a row out, so it is stored by nodes that run the old jar in the place of the new.
+        var stage = new Stage(BY_TENANT, 2);
+        stage.cluster.machines().forEach(Machine::kill);
+        stage.cluster.machines().forEach(machine -> machine.startWith(SILENT));
+        stage.cluster.awaitReady();
         assertThat(inBothShards(stage, "here", "'stray'")).containsOnly("ok");
-        List.of(0, 1).forEach(group -> stage.administer(0, group, new Command.Activate(release)));
-        Topology upgraded = NextEpoch.upgrade(old);
-        stage.cluster.begin(upgraded);
-        stage.cluster.machines().forEach(machine -> machine.hear(upgraded));
+        stage.cluster.machines().forEach(Machine::kill);
+        stage.cluster.machines().forEach(Machine::start);
+        stage.cluster.awaitReady();
         stage.runFor(1_000);
 
         assertThat(split(stage)).contains("keeps its 2 shards", "stray", "Delete it there first");
