@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import java.util.ArrayList;
@@ -72,6 +74,26 @@ class LateGroupTest {
         assertThat(pages).map(Stage.Reply::tookMicros).allMatch(micros -> micros < 10_000);
         assertThat(stage.count(Counter.ROWS_FETCHED)).isEqualTo(fetched);
         assertThat(pages.getLast().result().asInt()).isGreaterThan(step - 10);
+    }
+
+    @Test
+    void norDoesItOnceAnotherGroupHasBeenRemoved() {
+        stage.cluster.await(
+                "g2 to retire",
+                () -> stage.administer(0, 2, new Command.RetireGroup())
+                        .body()
+                        .get("waiting")
+                        .isEmpty());
+        List<Machine> leaving = stage.cluster.group(2);
+        stage.cluster.begin(NextEpoch.removeGroup(stage.cluster.topology(), 2));
+        stage.cluster.machines().forEach(machine -> machine.hear(stage.cluster.topology()));
+        leaving.forEach(Machine::kill);
+        play(3_000);
+
+        stage.cluster.group(1).forEach(Machine::pause);
+        List<Stage.Reply> pages = play(1_300);
+
+        assertThat(pages).map(page -> stage.await(page).code()).containsOnly("ok");
     }
 
     @Test

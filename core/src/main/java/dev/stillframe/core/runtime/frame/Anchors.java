@@ -90,10 +90,10 @@ final class Anchors {
         return last;
     }
 
-    /** The oldest time among the bounds that the stable frame has reached, for the groups below a number. */
-    long reachedByAllAt(int groups) {
+    /** The oldest time among the bounds that the stable frame has reached, for these groups. */
+    long reachedByAllAt(List<Integer> groups) {
         long oldest = Long.MAX_VALUE;
-        for (int group = 0; group < groups; group++) {
+        for (int group : groups) {
             oldest = Math.min(oldest, reached[group].atMicros());
         }
         return oldest;

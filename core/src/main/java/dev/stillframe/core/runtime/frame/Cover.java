@@ -41,7 +41,7 @@ record Cover(
                 whole += words[group].groups() == words.length ? 1 : 0;
             }
         }
-        boolean all = whole == words.length && whole > 1;
+        boolean all = whole == topology.groupNumbers().size() && whole > 1;
         long earliest = all ? mostDoubt : View.earliestInOrder(live, words);
         return new Cover(
                 words, table.newest(), bar, live, covered, heardByAll, earliest, all ? mostDoubt : Long.MAX_VALUE);

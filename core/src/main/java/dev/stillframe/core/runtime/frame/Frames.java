@@ -289,7 +289,9 @@ public final class Frames {
                 anchors.copyOfReached(words.length),
                 anchors.copyOfYoungest(words.length),
                 anchors.last(),
-                dating && stableIsInOrder ? anchors.reachedByAllAt(stableWords.length) : Long.MIN_VALUE,
+                dating && stableIsInOrder
+                        ? anchors.reachedByAllAt(node.topology().groupNumbers())
+                        : Long.MIN_VALUE,
                 wallLeadMicros,
                 leastWallLead.get());
     }

@@ -53,7 +53,20 @@ record View(
     /** Whether a run meets every rule of its {@link Choice} whichever groups it touched, as nearly all do. */
     @SuppressWarnings("ReferenceEquality")
     boolean vouchesFor(long frame, Word[] by, long sinceMicros, Heights touched) {
-        return frame == stable && by == stableWords && vouchedAt >= sinceMicros && touched.next(by.length) < 0;
+        return frame == stable
+                && by == stableWords
+                && vouchedAt >= sinceMicros
+                && touched.next(by.length) < 0
+                && areLive(touched);
+    }
+
+    /** A group that has been removed has no part in {@link #vouchedAt}, though the frame may still have its shards. */
+    private boolean areLive(Heights touched) {
+        int group = touched.next(0);
+        while (group >= 0 && live.has(group)) {
+            group = touched.next(group + 1);
+        }
+        return group < 0;
     }
 
     /** A frame that has all that a group had acknowledged by a time on this node's clock, or {@link #UNKNOWN}. */
