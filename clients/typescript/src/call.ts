@@ -19,6 +19,8 @@ const WORTH_RETRYING: readonly Code[] = ["unavailable", "overloaded", "outcome_u
 export interface Sender {
   readonly nodes: Nodes;
   readonly pace: Pace;
+  /** A node goes on with a request for a table that its client has given up, so to ask again would only add to its work. */
+  readonly patient?: boolean;
   send(url: string, waitMs: number, abandon: AbortSignal): Promise<Attempt>;
   /** Hears an answer or a service's refusal. */
   heard(url: string, token: Token): void;
@@ -32,7 +34,7 @@ interface Ended {
 /** Takes one read or update through as many attempts as its deadline allows. Only an update has a key. */
 export async function call(sender: Sender, idempotencyKey: string | undefined, deadlineMs: number): Promise<Answered> {
   const end = performance.now() + deadlineMs;
-  let patienceMs = FIRST_PATIENCE_MS;
+  let patienceMs = sender.patient ? MAX_PATIENCE_MS : FIRST_PATIENCE_MS;
   let pauseMs = FIRST_PAUSE_MS;
   // Whether an attempt may have run, or may still. Only the service's own verdict can undo that.
   let inDoubt = false;

@@ -133,7 +133,12 @@ export class StillframeClient {
     // Pages take longer than reads, and must not teach those to wait.
     const pace = new Pace();
     return new Follower(
-      (rest) => this.#run(this.#sender(pace, path + rest, this.#authorization), undefined, DEFAULT_DEADLINE_MS),
+      (rest) =>
+        this.#run(
+          { ...this.#sender(pace, path + rest, this.#authorization), patient: true },
+          undefined,
+          DEFAULT_DEADLINE_MS,
+        ),
       position,
     );
   }

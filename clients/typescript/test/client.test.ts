@@ -243,3 +243,9 @@ test("a listed node is told which cluster is meant, and a given one is not", asy
   assert.notEqual(stranger.seen.length, 0);
   assert.ok(given.header("stillframe-cluster").every((name) => name === undefined));
 });
+
+test("a follower waits as long as a node works on its request", async (t) => {
+  const node = await mockNode(t, [reply(200, '{"rows":[],"next":null,"frame":"1","token":"t1"}')]);
+  await clientOf(node).follow("stock", "items").next();
+  assert.equal(node.header("stillframe-deadline-ms")[0], "4500");
+});

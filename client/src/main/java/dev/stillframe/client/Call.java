@@ -49,6 +49,12 @@ final class Call {
         this.deadlineNanos = System.nanoTime() + deadline.toNanos();
     }
 
+    /** A node goes on with a request for a table that its client has given up, so to ask again would only add to its work. */
+    Attempt.Answered runPatiently() {
+        patienceMs = MAX_PATIENCE_MS;
+        return run();
+    }
+
     Attempt.Answered run() {
         while (true) {
             Ended ended = attempt();

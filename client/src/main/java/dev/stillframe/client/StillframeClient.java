@@ -109,8 +109,9 @@ public final class StillframeClient implements AutoCloseable {
         // Pages take longer than reads, and must not teach those to wait.
         Pace own = new Pace(System::nanoTime);
         return new Follower<>(
-                rest -> underWay.during(new Call(
-                        nodes, own, sender(authorized(), path + rest, null), null, Options.DEFAULT.deadline())::run),
+                rest -> underWay.during(
+                        new Call(nodes, own, sender(authorized(), path + rest, null), null, Options.DEFAULT.deadline())
+                                ::runPatiently),
                 key,
                 value,
                 position);

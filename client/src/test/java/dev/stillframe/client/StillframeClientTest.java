@@ -342,6 +342,17 @@ class StillframeClientTest {
     }
 
     @Test
+    void aFollowerWaitsAsLongAsANodeWorksOnItsRequest() throws IOException {
+        MockNode node = node(reply(200, "{\"rows\":[],\"next\":null,\"frame\":\"1\",\"token\":\"t1\"}"));
+
+        client(node.url())
+                .follow("stock", "items", Integer.class, Integer.class, null)
+                .next();
+
+        assertThat(node.seen.getFirst().header("Stillframe-Deadline-Ms")).isEqualTo("4500");
+    }
+
+    @Test
     void aKeyWithHalfASurrogatePairIsRefused() {
         assertThatThrownBy(() -> Options.DEFAULT.withIdempotencyKey("cut-\ud83d"))
                 .hasMessageContaining("half a surrogate pair");

@@ -27,6 +27,7 @@ final class Export {
     private static final long PAUSE_MICROS = 5_000;
 
     private final Node node;
+    private final Informants informants;
     private final Frames frames;
     private final Tokens tokens;
     private final AskExport ask;
@@ -42,14 +43,22 @@ final class Export {
     private long gatherAt;
 
     /** @param judged whether the frame of a page is already known to be in order */
-    Export(Node node, Frames frames, Tokens tokens, AskExport ask, boolean judged, long deadlineAt) {
+    Export(
+            Node node,
+            Informants informants,
+            Frames frames,
+            Tokens tokens,
+            AskExport ask,
+            boolean judged,
+            long deadlineAt) {
         this.node = node;
+        this.informants = informants;
         this.frames = frames;
         this.tokens = tokens;
         this.ask = ask;
         this.judged = judged;
         this.deadlineAt = deadlineAt;
-        this.gathering = new Gathering(node, ask, deadlineAt);
+        this.gathering = new Gathering(node, informants, ask, deadlineAt);
     }
 
     Gathering gathering() {
@@ -122,8 +131,8 @@ final class Export {
         if (verdict == Verdict.RUN && (more || node.timers().isDue(gatherAt))) {
             whole = null;
             long id = node.host().random().nextLong();
-            gathering =
-                    new Gathering(node, new AskExport(id, ask.service(), ask.table(), upTo, null, true), deadlineAt);
+            gathering = new Gathering(
+                    node, informants, new AskExport(id, ask.service(), ask.table(), upTo, null, true), deadlineAt);
             node.timers().wakeIn(0);
         }
         return null;

@@ -57,6 +57,12 @@ public record Exported(
         return new Exported(id, Outcome.LACKING, 0, List.of(new Line(0, reason)), null, null);
     }
 
+    /** Only the changes that are stamped before this. */
+    Exported before(long stamp) {
+        List<Line> earlier = lines.stream().filter(line -> line.stamp() < stamp).toList();
+        return new Exported(id, Outcome.SOME, stamp - 1, earlier, null, custody);
+    }
+
     /** The stamp before which the replica knows nothing. */
     long since() {
         return outcome == Outcome.TOO_OLD ? Long.MAX_VALUE : custody == null ? Long.MIN_VALUE : custody.since();

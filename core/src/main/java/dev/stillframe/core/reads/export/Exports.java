@@ -24,6 +24,7 @@ public final class Exports {
     private record Open(Export export, Consumer<Response> done) {}
 
     private final Node node;
+    private final Informants informants;
     private final Frames frames;
     private final Tokens tokens;
     private final List<Open> open = new ArrayList<>();
@@ -31,6 +32,7 @@ public final class Exports {
 
     public Exports(Node node, Frames frames, Tokens tokens) {
         this.node = node;
+        this.informants = new Informants(node);
         this.frames = frames;
         this.tokens = tokens;
     }
@@ -61,9 +63,15 @@ public final class Exports {
         }
         asked.export().gathering().receive(from, answer);
         long heldBytes = open.stream().mapToLong(each -> each.export().bytes()).sum();
-        if (heldBytes > node.memory().answerBytes() * 2) {
+        long roomBytes = node.memory().answerBytes() * 2;
+        if (heldBytes > roomBytes) {
             open.remove(asked);
-            asked.done().accept(new Failure(Code.OVERLOADED, "this node has no room for more of any table at present"));
+            asked.done()
+                    .accept(
+                            asked.export().bytes() > roomBytes
+                                    ? Pages.tooManyAtOnce()
+                                    : new Failure(
+                                            Code.OVERLOADED, "this node has no room for more of any table at present"));
         }
     }
 
@@ -118,7 +126,7 @@ public final class Exports {
         };
         LongConsumer start = at -> {
             AskExport ask = new AskExport(node.host().random().nextLong(), service, table, at, page, true);
-            open.add(new Open(new Export(node, frames, tokens, ask, judged, deadlineAt), counted));
+            open.add(new Open(new Export(node, informants, frames, tokens, ask, judged, deadlineAt), counted));
             node.timers().wakeIn(0);
         };
         if (token == null) {

@@ -5,6 +5,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -23,8 +24,11 @@ final class Gathering {
      */
     record Whole(List<Exported> parts, long upTo, List<Integer> groups) {}
 
-    private final Node node;
+    /** Changes beyond this wait for a later request, except for those of the first stamp, which cannot be parted. */
+    private static final long MOST_BYTES = 16 << 20;
 
+    private final Node node;
+    private final Informants informants;
     private final AskExport ask;
     private final long deadlineAt;
     private final Map<Integer, GroupPart> parts = new TreeMap<>();
@@ -33,9 +37,9 @@ final class Gathering {
     /** The last stamp up to which the parts cover the whole table. */
     private long reach;
 
-    Gathering(Node node, AskExport ask, long deadlineAt) {
+    Gathering(Node node, Informants informants, AskExport ask, long deadlineAt) {
         this.node = node;
-
+        this.informants = informants;
         this.ask = ask;
         this.deadlineAt = deadlineAt;
         this.reach = ask.frame();
@@ -54,6 +58,27 @@ final class Gathering {
         if (part != null) {
             part.receive(from, answer);
             news = true;
+            if (answer.outcome() != Exported.Outcome.NOT_NOW) {
+                informants.answered(from);
+            }
+            if (ask.page() == null) {
+                trim();
+            }
+        }
+    }
+
+    private void trim() {
+        while (bytes() > MOST_BYTES) {
+            // A reason for lacking a row has no stamp, and ends the request anyway.
+            LongSummaryStatistics stamps = parts.values().stream()
+                    .flatMapToLong(GroupPart::stamps)
+                    .filter(stamp -> stamp > ask.frame())
+                    .summaryStatistics();
+            if (stamps.getMin() >= stamps.getMax()) {
+                return;
+            }
+            long middle = stamps.getMin() + (stamps.getMax() - stamps.getMin() + 1) / 2;
+            parts.values().forEach(part -> part.dropFrom(middle));
         }
     }
 
@@ -62,7 +87,7 @@ final class Gathering {
     Whole advance() throws Refusal {
         // An answer brings its sender's topology along, so a group that was handed a shard is known by now.
         List<GroupPart> present = node.topology().groupNumbers().stream()
-                .map(group -> parts.computeIfAbsent(group, _ -> new GroupPart(node, group)))
+                .map(group -> parts.computeIfAbsent(group, _ -> new GroupPart(node, group, informants.firstOf(group))))
                 .toList();
         Whole whole = news ? assemble(present) : null;
         news = false;

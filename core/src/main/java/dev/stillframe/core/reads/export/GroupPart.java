@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one group has said to a request. Its replicas are asked in turn, since each keeps as much of the past as it can. */
@@ -14,6 +15,7 @@ final class GroupPart {
 
     final int group;
     private final Node node;
+    private final int firstReplica;
 
     /** For each node that has answered, the stamp before which it knows nothing. */
     private final Map<Integer, Long> sinceByNode = new HashMap<>();
@@ -23,9 +25,10 @@ final class GroupPart {
     private int tries;
     private long askAt;
 
-    GroupPart(Node node, int group) {
+    GroupPart(Node node, int group, int firstReplica) {
         this.node = node;
         this.group = group;
+        this.firstReplica = firstReplica;
     }
 
     @Nullable
@@ -53,11 +56,27 @@ final class GroupPart {
         }
         sinceByNode.put(from, given.since());
         if (given.outcome() != Exported.Outcome.TOO_OLD && (answer == null || given.since() <= answer.since())) {
-            answer = given;
-            bytes = given.lines().stream()
-                    .mapToLong(line -> LINE_OVERHEAD_BYTES + line.json().length())
-                    .sum();
+            hold(given);
         }
+    }
+
+    /** The stamps of its changes. */
+    LongStream stamps() {
+        return answer == null ? LongStream.empty() : answer.lines().stream().mapToLong(Exported.Line::stamp);
+    }
+
+    /** Leaves the changes from a stamp on for a later request. */
+    void dropFrom(long stamp) {
+        if (answer != null && stamps().anyMatch(each -> each >= stamp)) {
+            hold(answer.before(stamp));
+        }
+    }
+
+    private void hold(Exported part) {
+        answer = part;
+        bytes = part.lines().stream()
+                .mapToLong(line -> LINE_OVERHEAD_BYTES + line.json().length())
+                .sum();
     }
 
     /** Whether it has given changes, and left none out that are stamped just after this. */
@@ -82,7 +101,7 @@ final class GroupPart {
     void pursue(AskExport ask) {
         if (node.timers().isDue(askAt)) {
             Topology topology = node.topology();
-            int replica = (topology.preferredLeader(group) + 1 + tries++) % topology.voting();
+            int replica = (firstReplica + tries++) % topology.voting();
             askAt = node.now() + PATIENCE_MICROS;
             node.timers().wakeAt(askAt);
             node.send(topology.node(group, replica), ask);

@@ -49,6 +49,12 @@ final class Pages {
                 Code.BAD_TOKEN, "the table has been deployed anew since this token: begin again with its rows");
     }
 
+    static Failure tooManyAtOnce() {
+        return new Failure(
+                Code.BAD_TOKEN,
+                "the table's next changes must come in one answer, and are too many: begin again with its rows");
+    }
+
     static Failure outOfOrder(AskExport ask) {
         return new Failure(
                 Code.BAD_TOKEN,
