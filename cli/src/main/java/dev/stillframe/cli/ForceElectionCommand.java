@@ -1,7 +1,11 @@
 package dev.stillframe.cli;
 
 import dev.stillframe.cluster.AdminClient;
+import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.NodeStatus;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -21,8 +25,26 @@ final class ForceElectionCommand implements Runnable {
     public void run() {
         ClusterFolder folder = cluster.open();
         try (var admin = new AdminClient(folder)) {
-            admin.forceElection(folder.config().member(node).node());
+            int chosen = folder.config().member(node).node();
+            requireData(folder.config(), admin, chosen);
+            admin.forceElection(chosen);
         }
         System.out.println(node + " is standing for election. `stillframe status` shows the outcome.");
+    }
+
+    /** An election among empty disks would found an empty group in the place of the real one. */
+    private void requireData(ClusterConfig config, AdminClient admin, int chosen) {
+        if (config.topology().isVoter(chosen)) {
+            List<NodeStatus> up = admin
+                    .status(config.membersOf(config.topology().groupOf(chosen)))
+                    .stream()
+                    .filter(status -> !status.isDown())
+                    .toList();
+            if (!up.isEmpty() && up.stream().allMatch(NodeStatus::isEmpty)) {
+                throw new ClusterException(
+                        "every replica of " + node + "'s group that answers has an empty disk. Mount the disks, start"
+                                + " a replica that has one, or use `stillframe restore`. For a first start, use `stillframe bootstrap`");
+            }
+        }
     }
 }

@@ -141,7 +141,7 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         for (int group : topology.groupNumbers()) {
             Checkpoint first = restoration.firstCheckpoint(read(group));
             cluster.config().membersOf(group).parallelStream()
-                    .forEach(member -> cluster.node(member.node()).seed(first));
+                    .forEach(member -> cluster.node(member.node()).format(first));
         }
     }
 

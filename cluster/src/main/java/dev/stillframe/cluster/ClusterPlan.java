@@ -102,7 +102,7 @@ public record ClusterPlan(
 
     /** Writes the cluster into a new or empty folder. */
     public ClusterFolder create(Path path) {
-        return NewCluster.write(this, path, _ -> {});
+        return NewCluster.write(this, path, null);
     }
 
     /** Its nodes, each with the public key of one of these. */

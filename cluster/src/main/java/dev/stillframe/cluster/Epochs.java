@@ -173,8 +173,7 @@ final class Epochs implements AutoCloseable {
         signingKeys.forEach((node, key) -> {
             issuer.issue(next.node(node), key);
             if (first != null) {
-                next.node(node).format();
-                next.node(node).seed(first);
+                next.node(node).format(first);
             }
         });
     }

@@ -155,6 +155,7 @@ public final class Growth implements AutoCloseable {
         String command = RESIZE + wanted;
         epochs.requireCurrent(command);
         requireFinished(config().changes().unfinished().startsWith(RESIZE), command);
+        awaitRemainingVoters();
         resume(command);
         while (!NextEpoch.hasSize(topology(), wanted)) {
             Topology next = NextEpoch.resize(topology(), wanted);
@@ -168,6 +169,7 @@ public final class Growth implements AutoCloseable {
             }
             epochs.awaitSettled(topology().groupNumbers());
             epochs.begin(next, where, notes);
+            awaitRemainingVoters();
             epochs.carryOut();
         }
         epochs.awaitSettled(topology().groupNumbers());
@@ -176,6 +178,20 @@ public final class Growth implements AutoCloseable {
                 .max()
                 .orElseThrow();
         epochs.finish(config().changes().endedBy(clock + PROOF_SLACK_MICROS).finished());
+    }
+
+    /** If the file's epoch takes a vote away, and no node runs under it yet, it is held back while that could stop a group. */
+    private void awaitRemainingVoters() {
+        String unfinished = config().changes().unfinished();
+        boolean takesAVote = unfinished.startsWith(RESIZE)
+                && Integer.parseInt(unfinished.substring(RESIZE.length()))
+                        <= topology().voting()
+                && topology().voting() < topology().replicas();
+        if (takesAVote
+                && epochs.admin().status().stream()
+                        .noneMatch(node -> node.epoch() == topology().epoch())) {
+            epochs.awaitAll("the replicas that will vote to be ready", voters(topology()), NodeStatus::isReady);
+        }
     }
 
     private List<Member> voters(Topology next) {

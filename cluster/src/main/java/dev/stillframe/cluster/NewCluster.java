@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a planned cluster's folder. Its file comes last, so half a cluster cannot be started. */
 final class NewCluster {
@@ -23,8 +24,8 @@ final class NewCluster {
 
     private NewCluster() {}
 
-    /** {@code seed} gives the nodes their first state. */
-    static ClusterFolder write(ClusterPlan plan, Path path, Consumer<ClusterFolder> seed) {
+    /** {@code seed} writes the replicas' data, unless they begin with nothing. */
+    static ClusterFolder write(ClusterPlan plan, Path path, @Nullable Consumer<ClusterFolder> seed) {
         try {
             requireEmpty(DataFolder.createDurably(path));
             List<byte[]> signingKeys =
@@ -43,8 +44,10 @@ final class NewCluster {
                             clientKeys,
                             plan.names(),
                             Changes.NONE));
-            writeNodes(folder, signingKeys);
-            seed.accept(folder);
+            writeNodes(folder, signingKeys, seed != null);
+            if (seed != null) {
+                seed.accept(folder);
+            }
             DataFolder.sync(path); // Or the file could outlast a loss of power that the keys and folders do not.
             Files.writeString(
                     path.resolve(ClusterFile.NAME),
@@ -58,7 +61,7 @@ final class NewCluster {
         }
     }
 
-    private static void writeNodes(ClusterFolder cluster, List<byte[]> signingKeys)
+    private static void writeNodes(ClusterFolder cluster, List<byte[]> signingKeys, boolean seeded)
             throws IOException, GeneralSecurityException, ExecutionException, InterruptedException {
         byte[] secret = Keys.newKey();
         Authority authority = cluster.config().tls() ? new Authority() : null;
@@ -74,7 +77,9 @@ final class NewCluster {
                     authority.issue(node, 0);
                     PrivateFile.write(node.authorityCertificate(), authority.certificate());
                 }
-                node.format();
+                if (!seeded || !cluster.config().topology().isVoter(member.node())) {
+                    node.format(null);
+                }
                 return node;
             });
         }

@@ -5,7 +5,6 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
-import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.group.log.Vote;
 import dev.stillframe.core.replica.Replica;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One node's folder, named after it. With the cluster file beside it, it is all that the node's machine needs. */
 public record NodeFolder(Path path, ClusterConfig config, Member member) {
@@ -47,24 +47,17 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
         PrivateFile.write(path.resolve(SIGNING_KEY), HexFormat.of().formatHex(signingKey));
     }
 
-    /** Writes the data of a node whose group, if it has one, is new. A replica with none is blank. */
-    void format() {
+    /** Writes the data of a node whose group, if it has one, is new, and begins with {@code first} or nothing. A replica with no data is blank. */
+    void format(@Nullable Checkpoint first) {
         try (DataFolder data = DataFolder.lock(data())) {
-            if (config.topology().isVoter(member.node())) {
+            if (first != null) {
+                Replica.format(data, first);
+            } else if (config.topology().isVoter(member.node())) {
                 Replica.format(data);
             }
             Identity.issue(this, data);
         } catch (IOException e) {
             throw ClusterException.of("cannot write " + data(), e);
-        }
-    }
-
-    /** Gives a formatted replica its first state. */
-    void seed(Checkpoint first) {
-        try (DataFolder data = DataFolder.lock(data())) {
-            Checkpoints.seed(data, first);
-        } catch (IOException e) {
-            throw ClusterException.of("cannot write the state of " + member.id(), e);
         }
     }
 

@@ -191,6 +191,9 @@ final class NodeLoop {
     /** A turn, and then a job or a wait. It is a method of its own, since the loop would stay interpreted for minutes. */
     private boolean step() {
         turnNanos = System.nanoTime();
+        if (links.isGreeting()) {
+            replica.expectCaller();
+        }
         long idleMicros = tasked ? replica.turn() : replica.turnAfterBatches();
         httpBudget.resize(replica.memory().httpBytes());
         sweepIfDue();

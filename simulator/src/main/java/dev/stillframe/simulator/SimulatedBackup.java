@@ -6,8 +6,8 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.CheckpointFile;
-import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.host.DiskFile;
@@ -115,7 +115,8 @@ public final class SimulatedBackup {
 
     private static void seed(Machine machine, Checkpoint first) {
         try {
-            Checkpoints.seed(machine.drive(), first);
+            machine.drive().insert(new MemoryDisk());
+            Replica.format(machine.drive(), first);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

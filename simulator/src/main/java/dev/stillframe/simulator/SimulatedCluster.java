@@ -7,7 +7,6 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
-import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.reads.export.Exports;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.replica.Status;
@@ -121,9 +120,10 @@ public final class SimulatedCluster {
 
     private void format(Machine machine) {
         try {
-            Replica.format(machine.drive());
-            if (founding != null) {
-                Checkpoints.seed(machine.drive(), founding);
+            if (founding == null) {
+                Replica.format(machine.drive());
+            } else {
+                Replica.format(machine.drive(), founding);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -6,6 +6,9 @@ import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.checkpoint.Checkpoint;
+import dev.stillframe.core.group.checkpoint.Checkpoints;
+import dev.stillframe.core.group.consensus.LogPosition;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Skew;
@@ -60,7 +63,13 @@ public final class Replica {
 
     /** Writes a new group's first state to an empty disk. Any other empty disk belongs to a blank replica. */
     public static void format(Disk disk) throws IOException {
-        Raft.format(disk);
+        Raft.format(disk, LogPosition.ORIGIN);
+    }
+
+    /** The same, for a group that begins with some state. */
+    public static void format(Disk disk, Checkpoint first) throws IOException {
+        Raft.format(disk, Applier.positionOf(Applier.blockOf(first)));
+        Checkpoints.seed(disk, first);
     }
 
     /** Recovers what the host's disk holds. */
@@ -317,6 +326,13 @@ public final class Replica {
     /** An operator's override: lets a bare majority of replicas that have not joined elect this one. */
     public void forceElection() {
         voter().replication.raft.forceElection();
+    }
+
+    /** Hears that a link is being made to it. */
+    public void expectCaller() {
+        if (voter != null) {
+            voter.replication.raft.expectCaller();
+        }
     }
 
     /** Whether it can serve calls by itself. */

@@ -70,6 +70,9 @@ final class Upkeep {
             public void done(Report report) {
                 running = false;
                 if (!report.intact() && ledger.atHeight(block.height()) == block) {
+                    if (node.settings().isSoleVoter()) {
+                        Scrub.requireIntact(view.state(), scrubbed);
+                    }
                     ledger.noteDamage();
                 }
                 indexedRoot = report.indexed() ? block.header().root() : indexedRoot;

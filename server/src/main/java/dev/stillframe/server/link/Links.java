@@ -152,6 +152,11 @@ public final class Links {
         }
     }
 
+    /** Whether a node that has dialled has yet to say who it is. */
+    public boolean isGreeting() {
+        return !strangers.isEmpty();
+    }
+
     /** Has every peer prove itself again, within a few seconds. */
     public void renew() {
         renewal.doubtAll();

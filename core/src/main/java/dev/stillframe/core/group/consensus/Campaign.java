@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers votes, or pre-votes, which change nobody's term and so can go on for as long as it takes. */
 final class Campaign implements Role {
+    /** A forced election leaps over the terms that the absent replicas may have used. */
+    private static final long FORCED_TERMS = 1_000_000;
+
     private final RaftMember member;
     private final Waiver waiver;
     private final boolean preVote;
@@ -34,7 +37,8 @@ final class Campaign implements Role {
     /** Enters the next term, and votes for itself. */
     static Campaign forVotes(RaftMember member, Waiver waiver, long waitMicros) {
         Campaign campaign = new Campaign(member, waiver, false, member.nowMicros() + waitMicros);
-        member.log.setVote(member.log.vote().atLeast(member.term() + 1).castFor(campaign.nonce));
+        long term = member.term() + (waiver.isActive() ? FORCED_TERMS : 1);
+        member.log.setVote(member.log.vote().atLeast(term).castFor(campaign.nonce));
         return campaign;
     }
 
@@ -67,7 +71,7 @@ final class Campaign implements Role {
     boolean isWon() {
         Quorum quorum = new Quorum(member.voting());
         quorum.add(member.self, member.standing());
-        boolean refused = false;
+        boolean refused = hasRefused(member.witness());
         for (int replica = 0; replica < member.voting(); replica++) {
             Ballot ballot = ballots[replica];
             if (ballot != null && ballot.granted()) {
@@ -77,9 +81,23 @@ final class Campaign implements Role {
         }
         // An override may lose entries, so it first gives any replica with a better log the time to object.
         boolean unopposed = !preVote || (!refused && member.nowMicros() - startedMicros >= Timing.ELECTION_MICROS);
+        // Empty disks found a group only if there is no other disk, as at a first start.
+        boolean founded = member.entries.lastIndex() > 0 || quorum.isEveryone();
         return (preVote || member.log.isVoteDurable())
-                && ((quorum.isReached() && !mayBeOutdated())
-                        || (waiver.isActive() && quorum.isMajority() && unopposed));
+                && ((quorum.isReached() && !mayBeOutdated() && (quorum.isAmple() || isWitnessed()))
+                        || (waiver.isActive() && quorum.isMajority() && unopposed && founded));
+    }
+
+    /**
+     * When an odd number of votes has become even, half of those that are left may lack a committed entry, and the other half
+     * may have lost their disks. Only the replica whose vote was taken still has it then.
+     */
+    private boolean isWitnessed() {
+        int witness = member.witness();
+        return !preVote
+                || witness == RaftMember.NOBODY
+                || witness == member.self
+                || (ballots[witness] == null ? member.voting() % 2 == 1 : !hasRefused(witness));
     }
 
     /**
@@ -88,12 +106,16 @@ final class Campaign implements Role {
      */
     private boolean mayBeOutdated() {
         return IntStream.range(0, member.voting()).anyMatch(voter -> standing(voter) != Standing.JOINED)
-                && IntStream.range(member.voting(), asked()).anyMatch(other -> ballots[other] == null);
+                && IntStream.range(member.voting(), asked())
+                        .anyMatch(other -> other != member.self && ballots[other] == null);
     }
 
     /** The replicas below this number are asked. */
     private int asked() {
-        return preVote && member.voting() <= 2 ? member.replicas() : member.voting();
+        if (!preVote) {
+            return member.voting();
+        }
+        return member.voting() <= 2 ? member.replicas() : Math.min(member.replicas(), member.voting() + 1);
     }
 
     @Override
@@ -120,13 +142,13 @@ final class Campaign implements Role {
     public String waitingFor() {
         return "it is trying to elect a leader, which after restarts or lost disks takes more than a bare majority"
                 + clause("no answer from", member.names(asked(), each -> each != member.self && ballots[each] == null))
-                + clause("refused by", member.names(this::hasRefused))
+                + clause("refused by", member.names(asked(), this::hasRefused))
                 + clause("restarted:", member.names(each -> standing(each) == Standing.RETURNED))
                 + clause("empty or damaged disk:", member.names(each -> standing(each) == Standing.BLANK));
     }
 
     private boolean hasRefused(int replica) {
-        Ballot ballot = ballots[replica];
+        Ballot ballot = replica == RaftMember.NOBODY ? null : ballots[replica];
         return ballot != null && !ballot.granted();
     }
 

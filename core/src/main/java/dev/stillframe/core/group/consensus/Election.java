@@ -19,6 +19,9 @@ final class Election {
     /** Until a running peer answers, or the first role ends. */
     private boolean listening;
 
+    /** From when it campaigns even without a vote, because candidates lack some of its log and no leader has come. */
+    private long standInMicros = Long.MAX_VALUE;
+
     private long announcedTerm;
 
     /** Campaigns that this replica has run or voted in since it last knew a leader. */
@@ -54,6 +57,13 @@ final class Election {
     void stopListening() {
         if (listening) {
             become(new Following(member, RaftMember.NOBODY, 0));
+        }
+    }
+
+    /** A node that has just started may take seconds over its first handshake. */
+    void listenOn() {
+        if (listening && member.nowMicros() < Timing.LONGEST_ALONE_MICROS) {
+            postponeCampaign(Timing.QUORUM_MICROS);
         }
     }
 
@@ -122,8 +132,9 @@ final class Election {
             owedBallot = RaftMember.NOBODY;
             postponeCampaign(Timing.CAMPAIGN_MICROS + patienceMicros());
         }
-        boolean mayCampaign = !member.isAbstaining() && !member.isDiskStalled() && member.log.isVoteDurable();
-        if (role instanceof Campaign && member.isAbstaining()) {
+        boolean abstaining = member.isAbstaining() && !(member.mayStandIn() && member.nowMicros() >= standInMicros);
+        boolean mayCampaign = !abstaining && !member.isDiskStalled() && member.log.isVoteDurable();
+        if (role instanceof Campaign && abstaining) {
             standBy();
         } else if (role.hasExpired()) {
             if (mayCampaign && !(role instanceof Leadership)) {
@@ -169,6 +180,9 @@ final class Election {
         boolean voting = owedBallot != RaftMember.NOBODY || (role instanceof Campaign own && !own.isPreVote());
         boolean granted = comparison >= 0 && !role.isLoyal() && !voting;
         answer(candidate, request.campaign(), granted);
+        if (comparison < 0 && !role.isLoyal()) {
+            standInMicros = Math.min(standInMicros, member.nowMicros() + Timing.STAND_IN_MICROS);
+        }
         if (granted && !madeWay && !waiver.isActive()) {
             if (role instanceof Following) {
                 madeWay = true;
@@ -225,6 +239,7 @@ final class Election {
         madeWay &= !changed;
         if (next.leader() != RaftMember.NOBODY) {
             fruitlessCampaigns = 0;
+            standInMicros = Long.MAX_VALUE;
             waiver.end();
         }
         if (changed) {

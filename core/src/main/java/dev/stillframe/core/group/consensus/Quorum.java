@@ -25,7 +25,16 @@ final class Quorum {
 
     boolean isReached() {
         // Empty disks alone never make a group: only init does.
-        return joined >= majority() || notBlank > majority() || (present == replicas && notBlank > 0);
+        return isAmple() || (isEveryone() && notBlank > 0);
+    }
+
+    /** Whether it would be a quorum even if some replica were absent. Otherwise a single disk may be all that remembers. */
+    boolean isAmple() {
+        return joined >= majority() || notBlank > majority();
+    }
+
+    boolean isEveryone() {
+        return present == replicas;
     }
 
     /** Plain Raft's rule, which an operator can fall back on. */

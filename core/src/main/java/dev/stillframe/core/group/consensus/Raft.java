@@ -49,15 +49,22 @@ public final class Raft {
     }
 
     /** Writes the empty log of a new group. A disk that lacks one is blank. */
-    public static void format(Disk disk) throws IOException {
-        Log.format(disk);
+    public static void format(Disk disk, LogPosition base) throws IOException {
+        Log.format(disk, base.index(), base.term());
     }
 
     /** Recovers the log that follows the newest valid checkpoint, or {@link LogPosition#ORIGIN}. Blocks. */
     public static Raft open(Settings settings, Host host, LogPosition base, Events events) throws IOException {
         Budget budget = Budget.of(settings);
         long salt = host.random().nextLong();
-        Log log = Log.open(host.disk(), host.logWorker(), base.index(), base.term(), budget.segmentBytes(), salt);
+        Log log = Log.open(
+                host.disk(),
+                host.logWorker(),
+                base.index(),
+                base.term(),
+                budget.segmentBytes(),
+                salt,
+                settings.isSoleVoter());
         RaftMember member = new RaftMember(settings, host, log, budget, events);
         member.commitIndex = base.index();
         return new Raft(member);
@@ -223,6 +230,20 @@ public final class Raft {
     /** Hears that a running peer has answered. It sent its epoch first, so a sole replica need listen for no other. */
     public void confirmEpoch() {
         election.stopListening();
+    }
+
+    /** Hears that some node is introducing itself, which a sole replica that is still listening must wait for. */
+    public void expectCaller() {
+        member.readClock();
+        election.listenOn();
+    }
+
+    /** Hears of a term from outside the group. After a forced election, no replica may remember that it was used. */
+    public void hearOfTerm(long term) {
+        if (term > term() && (isLeader() || leader() < 0)) {
+            member.readClock();
+            election.observeTerm(term);
+        }
     }
 
     /** Hears that the settings have a new topology. */

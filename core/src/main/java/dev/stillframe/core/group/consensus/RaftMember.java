@@ -64,6 +64,16 @@ final class RaftMember {
         return settings.topology().voting();
     }
 
+    /** The first replica with no vote, which is the last to have lost one, or {@link #NOBODY}. */
+    int witness() {
+        return replicas() > voting() ? voting() : NOBODY;
+    }
+
+    /** Whether it may lead without a vote, for as long as it takes to pass on entries that only it holds. */
+    boolean mayStandIn() {
+        return !abstaining && self == witness();
+    }
+
     long epoch() {
         return settings.topology().epoch();
     }

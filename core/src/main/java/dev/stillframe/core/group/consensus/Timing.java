@@ -60,6 +60,12 @@ final class Timing {
     /** How long a replica that knows of no other listens before it leads. A peer's dial and its backoff take 1.5 s at most. */
     static final long ALONE_MICROS = 2_000_000;
 
+    /** The same, while nodes are in the middle of introducing themselves. */
+    static final long LONGEST_ALONE_MICROS = 20_000_000;
+
+    /** How long a replica with no vote and the best log leaves the election to those that have one. */
+    static final long STAND_IN_MICROS = 1_000_000;
+
     /** How long an operator's override waits for a majority. */
     static final long OVERRIDE_MICROS = 10_000_000;
 

@@ -20,10 +20,14 @@ final class Envelope {
 
     /** Atomically and durably makes {@code name} a file that holds just an envelope. */
     static void create(Disk disk, String draft, String name, int magic, long... fields) throws IOException {
+        replace(disk, draft, name, of(magic, fields), BYTES);
+    }
+
+    static byte[] of(int magic, long... fields) {
         ByteBuffer out = ByteBuffer.allocate(BYTES).putInt(magic).putInt(VERSION);
         out.asLongBuffer().put(fields);
         out.putInt(CHECKED_BYTES, checksum(out.array(), 0, CHECKED_BYTES));
-        replace(disk, draft, name, out.array(), BYTES);
+        return out.array();
     }
 
     /** Atomically and durably makes {@code name} a file that holds the start of {@code contents}. */

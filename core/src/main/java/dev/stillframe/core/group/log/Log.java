@@ -40,12 +40,12 @@ public final class Log {
         this.durableIndex = entries.lastIndex();
     }
 
-    /** Writes the empty log of a new group. */
-    public static void format(Disk disk) throws IOException {
+    /** Writes the empty log of a new group, which follows its first checkpoint if it has one. */
+    public static void format(Disk disk, long baseIndex, long baseTerm) throws IOException {
         if (disk.list().contains(VoteFile.NAME) || !Segment.list(disk).isEmpty()) {
             throw new IOException("the data folder already holds a log");
         }
-        Segments.writeFirst(disk);
+        Segments.writeFirst(disk, baseIndex, baseTerm);
         VoteFile.writeFirst(disk);
     }
 
@@ -53,10 +53,12 @@ public final class Log {
      * Recovers the log that goes with a checkpoint at {@code baseIndex}. Blocks.
      *
      * @param salt a random number for the checksums of new segments
+     * @param alone whether the replica has its group's only vote
      */
-    public static Log open(Disk disk, Worker worker, long baseIndex, long baseTerm, long segmentBytes, long salt)
+    public static Log open(
+            Disk disk, Worker worker, long baseIndex, long baseTerm, long segmentBytes, long salt, boolean alone)
             throws IOException {
-        return new Log(disk, worker, segmentBytes, Recovery.run(disk, baseIndex, baseTerm, salt));
+        return new Log(disk, worker, segmentBytes, Recovery.run(disk, baseIndex, baseTerm, salt, alone));
     }
 
     public Entries entries() {

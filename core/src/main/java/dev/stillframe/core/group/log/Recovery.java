@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import org.slf4j.LoggerFactory;
 
-/** What a start makes of the disk. If anything that was synced and is still needed has gone, the vote says blank. */
+/** What a start makes of the disk. If anything that was synced and is still needed has gone, the vote says blank. But a replica that is alone refuses to start, and leaves its files as they are: it has nobody to catch up from. */
 record Recovery(Vote vote, Entries entries, Segments segments) {
-    static Recovery run(Disk disk, long baseIndex, long baseTerm, long salt) throws IOException {
+    static Recovery run(Disk disk, long baseIndex, long baseTerm, long salt, boolean alone) throws IOException {
         disk.syncFolder();
         VoteFile.spendFirst(disk);
         Optional<Vote> stored = VoteFile.read(disk);
@@ -26,11 +26,18 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
             entries = replayed.orElse(entries);
             whole = replayed.isPresent() && run.getLast().end() == End.OPEN;
         }
+        whole &= LogEnd.read(disk).map(end -> end.isReachedBy(found)).orElse(true);
         if (!entries.holds(baseIndex, baseTerm)) {
             entries.reset(baseIndex, baseTerm);
         }
 
         Vote vote = stored.orElse(new Vote(0, Vote.NOBODY, true)).atLeast(entries.lastTerm());
+        if (alone && !whole && !vote.blank()) {
+            throw new IOException(
+                    "its log or its checkpoint is damaged or incomplete beyond height " + entries.lastIndex()
+                            + ", and it has no peer to copy from. Put sound copies of the files back, or use `stillframe restore`."
+                            + " To go on from that height and lose the rest, delete data/vote, start it, and use `stillframe force-election`");
+        }
         if (!whole || stored.isEmpty()) {
             if (stored.isPresent() || !found.isEmpty()) {
                 LoggerFactory.getLogger(Recovery.class)
@@ -47,7 +54,7 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
         boolean resumes = whole && runs.size() == 1 && !found.getLast().slices().isEmpty();
         Segments segments = resumes && found.getFirst().number() != Segments.FIRST
                 ? Segments.resume(disk, salt, found)
-                : Segments.rewrite(disk, salt, entries.slice(entries.startIndex(), entries.lastIndex()));
+                : Segments.rewrite(disk, salt, entries.slice(entries.startIndex(), entries.lastIndex()), whole);
         return new Recovery(vote, entries, segments);
     }
 

@@ -79,6 +79,10 @@ final class Segment implements Closeable {
         return new Segment(disk.open(name), contents.salt(), contents.size());
     }
 
+    LogEnd end(long number) {
+        return new LogEnd(number, salt, size);
+    }
+
     long size() {
         return size;
     }

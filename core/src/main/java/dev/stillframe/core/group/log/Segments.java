@@ -1,6 +1,7 @@
 package dev.stillframe.core.group.log;
 
 import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -16,36 +17,49 @@ final class Segments implements Closeable {
     /** The number of a new group's empty log. No entry goes there, since a second copy of that folder overwrites it. */
     static final long FIRST = 1;
 
+    /** Ends the name of a segment of a damaged log. It is kept until the replica has a new checkpoint. */
+    private static final String SET_ASIDE = ".damaged";
+
     private final Disk disk;
     private final long salt;
 
     /** For each segment that holds a slice, by number, the index that its first slice follows. */
     private final NavigableMap<Long, Long> starts = new TreeMap<>();
 
+    private final DiskFile end;
     private Segment newest;
     private long newestNumber;
 
-    private Segments(Disk disk, long salt, Segment newest, long newestNumber) {
+    private Segments(Disk disk, long salt, Segment newest, long newestNumber) throws IOException {
         this.disk = disk;
+        this.end = disk.open(LogEnd.NAME);
         this.salt = salt;
         this.newest = newest;
         this.newestNumber = newestNumber;
     }
 
-    static void writeFirst(Disk disk) throws IOException {
-        try (var segments = new Segments(disk, 0, Segment.create(disk, FIRST, 0), FIRST)) {
-            segments.append(new Entries().slice(0, 0), Long.MAX_VALUE);
+    /** It begins after the group's first checkpoint, if there is one, so that the loss of that shows. */
+    static void writeFirst(Disk disk, long baseIndex, long baseTerm) throws IOException {
+        try (Segment first = Segment.create(disk, FIRST, 0)) {
+            first.append(new Slice(baseIndex, baseTerm, new long[0], new byte[0][]));
         }
     }
 
-    /** Writes {@code whole} to a new segment, and only then deletes all the others. */
-    static Segments rewrite(Disk disk, long salt, Slice whole) throws IOException {
+    /** Writes {@code whole} to a new segment, and only then deletes all the others, or if they hold more, sets them aside. */
+    static Segments rewrite(Disk disk, long salt, Slice whole, boolean lossless) throws IOException {
         List<Long> old = Segment.list(disk);
+        disk.delete(LogEnd.NAME);
+        disk.syncFolder();
         long number = (old.isEmpty() ? FIRST : old.getLast()) + 1;
         Segments segments = new Segments(disk, salt, Segment.create(disk, number, salt), number);
         segments.append(whole, Long.MAX_VALUE);
         for (long each : old) {
-            segments.delete(each);
+            if (lossless) {
+                segments.delete(each);
+            } else {
+                disk.rename(Segment.name(each), Segment.name(each) + SET_ASIDE);
+                disk.syncFolder();
+            }
         }
         return segments;
     }
@@ -71,11 +85,17 @@ final class Segments implements Closeable {
             newestNumber++;
         }
         newest.append(slice);
+        newest.end(newestNumber).write(end);
         starts.putIfAbsent(newestNumber, slice.previousIndex());
     }
 
     /** Deletes the segments that are not needed for the entries after {@code index}. */
     void dropThrough(long index) throws IOException {
+        for (String name : disk.list()) {
+            if (name.endsWith(SET_ASIDE)) {
+                disk.delete(name);
+            }
+        }
         while (starts.size() > 1) {
             long oldest = starts.firstKey();
             Map.Entry<Long, Long> next = starts.higherEntry(oldest);
@@ -89,6 +109,7 @@ final class Segments implements Closeable {
 
     @Override
     public void close() throws IOException {
+        end.close();
         newest.close();
     }
 

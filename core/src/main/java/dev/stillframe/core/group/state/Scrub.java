@@ -17,6 +17,14 @@ public final class Scrub {
                 .isIntact(snapshot.root, 0);
     }
 
+    /** For a replica that has no peer to rebuild from. It must stop, and make its state again from its disk. */
+    public static void requireIntact(Snapshot snapshot, int chunk) {
+        if (!isIntact(snapshot, chunk)) {
+            throw new IllegalStateException(
+                    "its state has been damaged in memory. A restart makes it again from the disk");
+        }
+    }
+
     private boolean isIntact(Subtree node, long start) {
         if (start >= to || start + node.bytes() <= from) {
             return true;

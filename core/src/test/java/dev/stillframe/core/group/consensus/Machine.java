@@ -41,7 +41,7 @@ final class Machine implements Host, Worker, Raft.Events {
         this.group = group;
         this.index = index;
         try {
-            Raft.format(disk);
+            Raft.format(disk, LogPosition.ORIGIN);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -30,12 +30,13 @@ class LogTest {
 
     private final Queue<Runnable> jobs = new ArrayDeque<>();
     private MemoryDisk disk;
+    private boolean alone;
 
     @BeforeEach
     void format() throws IOException {
         jobs.clear();
         disk = new MemoryDisk();
-        Log.format(disk);
+        Log.format(disk, 0, 0);
     }
 
     @Test
@@ -48,7 +49,7 @@ class LogTest {
 
     @Test
     void formatRefusesToOverwriteALog() {
-        assertThatThrownBy(() -> Log.format(disk)).hasMessageContaining("already holds a log");
+        assertThatThrownBy(() -> Log.format(disk, 0, 0)).hasMessageContaining("already holds a log");
     }
 
     @Test
@@ -101,12 +102,75 @@ class LogTest {
     }
 
     @Test
-    void aBadLastBatchIsATornTail() throws IOException {
-        write(3);
+    void aBadLastBatchThatIsNotKnownToHaveBeenSyncedIsATornTail() throws IOException {
+        write(2);
+        byte[] beforeTheSync = Envelope.readFile(disk, LogEnd.NAME);
+        Log first = open();
+        first.append(1, bytes("entry 3"));
+        drain(first);
+        disk.open(LogEnd.NAME).write(0, beforeTheSync, 0, beforeTheSync.length);
         flip("entry 3");
         Log log = open();
         assertThat(contents(log)).containsExactly("entry 1", "entry 2");
         assertThat(log.vote().blank()).isFalse();
+    }
+
+    @Test
+    void aLogThatHasLostItsEndIsDamaged() throws IOException {
+        write(3);
+        cutBefore("entry 2");
+
+        assertThat(open().vote().blank()).isTrue();
+    }
+
+    @Test
+    void aLogThatFollowsAFirstCheckpointIsDamagedWithoutIt() throws IOException {
+        disk = new MemoryDisk();
+        Log.format(disk, 7, 0);
+
+        assertThat(open(disk.copy(), 7, 0).vote().blank()).isFalse();
+        assertThat(open().vote().blank()).isTrue();
+    }
+
+    @Test
+    void aDamagedLogIsKeptAsideUntilTheNextCheckpoint() throws IOException {
+        write(3);
+        flip("entry 1");
+
+        Log log = open();
+        assertThat(new String(Envelope.readFile(disk, Segment.name(2) + ".damaged"), ISO_8859_1))
+                .contains("entry 3");
+
+        log.reset(50, 1);
+        drain(log);
+        assertThat(disk.list()).noneMatch(name -> name.endsWith(".damaged"));
+    }
+
+    @Test
+    void aReplicaThatIsAloneRefusesAGapAndLosesNothingByTrying() throws IOException {
+        alone = true;
+        Log log = write(30);
+        log.compact(28, 0);
+        drain(log);
+
+        assertThatThrownBy(this::open).hasMessageContaining("beyond height 0, and it has no peer");
+
+        log = open(disk, 28, 1);
+        assertThat(log.entries().lastIndex()).isEqualTo(30);
+        assertThat(log.vote().blank()).isFalse();
+    }
+
+    @Test
+    void aReplicaThatIsAloneGoesOnFromACutLogOnlyOnceItsVoteIsDeleted() throws IOException {
+        alone = true;
+        write(3);
+        cutBefore("entry 3");
+        assertThatThrownBy(this::open).hasMessageContaining("beyond height 2").hasMessageContaining("delete data/vote");
+
+        disk.delete(Vote.FILE);
+
+        assertThat(contents(open())).containsExactly("entry 1", "entry 2");
+        assertThat(open().vote().blank()).isTrue();
     }
 
     @Test
@@ -278,7 +342,7 @@ class LogTest {
                 });
             }
         };
-        return Log.open(from, worker, baseIndex, baseTerm, SEGMENT_BYTES, 42);
+        return Log.open(from, worker, baseIndex, baseTerm, SEGMENT_BYTES, 42, alone);
     }
 
     /** Writes each entry in a batch of its own. */
@@ -295,6 +359,11 @@ class LogTest {
         for (log.flush(() -> {}); !jobs.isEmpty(); log.flush(() -> {})) {
             jobs.remove().run();
         }
+    }
+
+    private void cutBefore(String text) throws IOException {
+        String name = Segment.name(Segment.list(disk).getLast());
+        disk.open(name).truncate(new String(Envelope.readFile(disk, name), ISO_8859_1).indexOf(text));
     }
 
     /** Damages the first place where the text is stored. */
