@@ -303,7 +303,7 @@ final class Applier {
             if (!ranOldUpdates) {
                 replayCatalogs.end();
             }
-            checkpoints.save(block.checkpoint(), () -> raft.compact(block.height()));
+            checkpoints.save(block.checkpoint(), node.settings().isSoleVoter(), () -> raft.compact(block.height()));
         }
         countMemory();
         node.timers().wakeIn(transfer.turn());

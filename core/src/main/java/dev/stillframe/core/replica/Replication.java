@@ -196,6 +196,7 @@ final class Replication implements Raft.Events {
             raft.insistOn(horizon.isCrowded() ? proposer.reproducers() | certifier.eager() : Raft.EVERY_FOLLOWER);
         }
         raft.expectEntries(horizon.isCrowded());
+        raft.hearOfTerm(leaders.term(node.group()));
         node.timers().wakeIn(raft.turn());
         if (raft.isLeader() && raft.commitIndex() == raft.lastIndex()) {
             clockPoll.rideOnHeartbeats();

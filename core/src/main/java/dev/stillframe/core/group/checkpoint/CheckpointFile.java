@@ -5,6 +5,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.state.ChunkReader;
 import dev.stillframe.core.group.state.Chunks;
+import dev.stillframe.core.group.state.Scrub;
 import dev.stillframe.core.runtime.host.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,7 +34,7 @@ public final class CheckpointFile {
 
     /** Replaces the file's contents, and syncs it. */
     public static void write(Checkpoint checkpoint, DiskFile file) throws IOException {
-        Writer writer = new Writer(checkpoint);
+        Writer writer = new Writer(checkpoint, false);
         while (!writer.isDone()) {
             writer.writeSlice(file);
         }
@@ -78,10 +79,14 @@ public final class CheckpointFile {
             writeSection(out, () -> out.string(FORMAT).varint(VERSION));
             writeSection(out, () -> Manifest.of(checkpoint).write(out));
         }
-        int first = index * CHUNKS_PER_PART;
-        IntStream.range(first, Math.min(first + CHUNKS_PER_PART, Chunks.count(checkpoint.state())))
+        chunksOf(checkpoint, index)
                 .forEach(chunk -> writeSection(out, () -> Chunks.write(checkpoint.state(), chunk, out)));
         return out;
+    }
+
+    private static IntStream chunksOf(Checkpoint checkpoint, int part) {
+        int first = part * CHUNKS_PER_PART;
+        return IntStream.range(first, Math.min(first + CHUNKS_PER_PART, Chunks.count(checkpoint.state())));
     }
 
     private static void writeSection(Encoder out, Runnable contents) {
@@ -108,11 +113,13 @@ public final class CheckpointFile {
     /** Writes a checkpoint a few megabytes at a time, so that other jobs can run in between. */
     static final class Writer {
         private final Checkpoint checkpoint;
+        private final boolean scrub;
         private final Encoder part = new Encoder();
         private long position;
         private int nextPart;
 
-        Writer(Checkpoint checkpoint) {
+        Writer(Checkpoint checkpoint, boolean scrub) {
+            this.scrub = scrub;
             this.checkpoint = checkpoint;
         }
 
@@ -126,7 +133,11 @@ public final class CheckpointFile {
                 file.truncate(0);
             }
             for (int i = 0; i < PARTS_PER_SLICE && !isDone(); i++) {
-                writePart(checkpoint, nextPart++, part.truncate(0));
+                writePart(checkpoint, nextPart, part.truncate(0));
+                if (scrub) {
+                    chunksOf(checkpoint, nextPart).forEach(chunk -> Scrub.requireIntact(checkpoint.state(), chunk));
+                }
+                nextPart++;
                 file.write(position, part.buffer(), 0, part.size());
                 position += part.size();
             }

@@ -46,18 +46,18 @@ public final class Checkpoints {
         disk.syncFolder();
     }
 
-    /** The last checkpoint that was saved and is intact, with its root hash verified. Blocks, and deletes the rest. */
+    /** The last checkpoint that was saved and is intact, with its root hash verified. Blocks, and deletes older ones. A damaged one stays until another is saved. */
     public @Nullable Checkpoint recover() throws IOException {
         for (String name : finishedFiles().reversed()) {
             try (DiskFile file = disk.open(name)) {
                 Checkpoint checkpoint = CheckpointFile.read(file);
-                deleteAllBut(name);
+                deleteBefore(name);
                 return checkpoint;
             } catch (MalformedException e) {
-                LOG.warn("Removing {}, which is damaged: {}", name, e.getMessage());
+                LOG.warn("Passing over {}, which is damaged: {}", name, e.getMessage());
             }
         }
-        deleteAllBut(null);
+        disk.delete(UNFINISHED);
         return null;
     }
 
@@ -81,7 +81,12 @@ public final class Checkpoints {
 
     /** Saves run in order, and the last one wins whatever its height. */
     public void save(Checkpoint checkpoint, Runnable durable) {
-        saves.add(new Save(new CheckpointFile.Writer(checkpoint), durable));
+        save(checkpoint, false, durable);
+    }
+
+    /** @param scrub whether to hash the state again as it is written, for a replica whose last checkpoint is the only one */
+    public void save(Checkpoint checkpoint, boolean scrub, Runnable durable) {
+        saves.add(new Save(new CheckpointFile.Writer(checkpoint, scrub), durable));
         if (saves.size() == 1) {
             run(saves.element());
         }
@@ -117,7 +122,7 @@ public final class Checkpoints {
         long number = older.isEmpty() ? 1 : Long.parseLong(older.getLast().substring(PREFIX.length())) + 1;
         String name = nameOf(number);
         disk.rename(UNFINISHED, name);
-        deleteAllBut(name);
+        deleteBefore(name);
         return true;
     }
 
@@ -130,12 +135,11 @@ public final class Checkpoints {
         return disk.list().stream().filter(FINISHED.asMatchPredicate()).toList();
     }
 
-    private void deleteAllBut(@Nullable String kept) throws IOException {
+    private void deleteBefore(String kept) throws IOException {
         // The kept file's name must be safe before another goes, even if an earlier process did the renaming.
         disk.syncFolder();
         for (String name : disk.list()) {
-            if (!name.equals(kept)
-                    && (name.equals(UNFINISHED) || FINISHED.matcher(name).matches())) {
+            if (name.equals(UNFINISHED) || (FINISHED.matcher(name).matches() && name.compareTo(kept) < 0)) {
                 disk.delete(name);
                 disk.syncFolder();
             }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.log.FusedDisk;
+import dev.stillframe.core.group.state.DamagedStates;
 import dev.stillframe.core.group.state.RandomRows;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.host.DiskFile;
@@ -81,7 +82,7 @@ class CheckpointsTest {
     }
 
     @Test
-    void aDamagedCheckpointIsRemovedAndAnOlderOneUsed() throws IOException {
+    void aDamagedCheckpointIsKeptUntilTheNextAndAnOlderOneUsed() throws IOException {
         Checkpoint older = checkpoint(1, 0);
         CheckpointFile.write(checkpoint(2, 0), disk.open("checkpoint-000000000002"));
         disk.corrupt(random);
@@ -89,7 +90,22 @@ class CheckpointsTest {
 
         CheckpointFile.write(older, disk.open("checkpoint-000000000001"));
         assertSame(checkpoints.recover(), older);
-        assertThat(disk.list()).containsExactly("checkpoint-000000000001");
+        assertThat(disk.list()).containsExactly("checkpoint-000000000001", "checkpoint-000000000002");
+
+        save(checkpoint(3, 0));
+        assertThat(disk.list()).containsExactly("checkpoint-000000000003");
+    }
+
+    @Test
+    void aStateThatIsDamagedInMemoryDoesNotReplaceALoneReplicasCheckpoint() throws IOException {
+        Checkpoint good = checkpoint(1, 0);
+        save(good);
+        Snapshot state = DamagedStates.withAFlippedBit();
+
+        checkpoints.save(new Checkpoint(2, new byte[0], state), true, () -> {});
+
+        assertThatThrownBy(host::runJobs).hasMessageContaining("damaged in memory");
+        assertSame(checkpoints.recover(), good);
     }
 
     @Test
