@@ -71,15 +71,19 @@ public final class FieldPath {
         return at;
     }
 
-    /** The same in a value's bytes, of which it decodes nothing else. */
+    /** The same in a value's bytes, of which it decodes nothing else. Null too if only another version can read them. */
     public @Nullable Object follow(byte[] bytes, int offset, int length) {
         Decoder in = new Decoder(bytes, offset, length);
-        for (int i = 0; i < fields.length; i++) {
-            if (!enter(in, fields[i].tag())) {
-                return i == fields.length - 1 ? fields[i].absent() : null;
+        try {
+            for (int i = 0; i < fields.length; i++) {
+                if (!enter(in, fields[i].tag())) {
+                    return i == fields.length - 1 ? fields[i].absent() : null;
+                }
             }
+            return leaf.value.read(in);
+        } catch (RuntimeException _) {
+            return null;
         }
-        return leaf.value.read(in);
     }
 
     /** Moves from the start of a record to that of one of its fields, and returns false if it has none such. */
