@@ -30,6 +30,16 @@ public final class Arguments {
         return new Failure(Code.UNAVAILABLE, ANOTHER_RELEASE + unknown.getMessage());
     }
 
+    /** The refusal of a caller that cannot decode what a method has returned. */
+    public static Failure ofUnreadableAnswer(ServiceMethod callee, RuntimeException cause) {
+        return cause instanceof UnknownNameException unknown
+                ? ofAnotherRelease(unknown)
+                : new Failure(
+                        Code.SERVICE_ERROR,
+                        "the answer of " + callee.service().name() + "." + callee.name() + " cannot be decoded: "
+                                + Thrown.clip(ServiceMethod.describe(cause)));
+    }
+
     public static boolean isOfAnotherRelease(Failure failure) {
         return failure.code() == Code.UNAVAILABLE && failure.message().startsWith(ANOTHER_RELEASE);
     }

@@ -161,7 +161,7 @@ public final class Chain {
         Failure refusal = state.refusal();
         Budget spent = state.spent;
         if (refusal != null) {
-            return new Conclusion(refusal, heights(), spent, List.of());
+            return new Conclusion(refusal, true, heights(), spent, List.of());
         }
         Call first = first();
         try {
@@ -169,9 +169,9 @@ public final class Chain {
             Result result = thrown != null
                     ? thrown
                     : new Result.Value(tree.convertResult(first, codec -> codec.toBytes(first.value)));
-            return new Conclusion(result, heights(), spent, readings());
+            return new Conclusion(result, false, heights(), spent, readings());
         } catch (Refusal e) {
-            return new Conclusion(e.failure(), heights(), spent, List.of());
+            return new Conclusion(e.failure(), true, heights(), spent, List.of());
         }
     }
 

@@ -6,6 +6,7 @@ import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.reads.prefetch.Guesser;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.metrics.Counter;
 import java.util.HashMap;
@@ -39,6 +40,11 @@ final class Lookups implements Guesser.Rows {
     /** Null unless the chain is proving. */
     private final @Nullable Set<Reading> readings;
 
+    /** The shard whose update made the chain's first call, if the chain may come back into it. */
+    private final @Nullable String ownShard;
+
+    private final @Nullable OwnReadings own;
+
     private long rowsRead;
     private long rowsExpected;
 
@@ -48,13 +54,17 @@ final class Lookups implements Guesser.Rows {
         this.source = host.source;
         this.frame = chain.terms.frame();
         this.readings = chain.extras.proving() ? new LinkedHashSet<>() : null;
+        Trail trail = chain.terms.trail();
+        boolean mayComeBack = !chain.extras.moved() && !trail.hops().isEmpty() && trail.updating() == null;
+        this.ownShard = mayComeBack ? trail.hops().getFirst().shard() : null;
+        this.own = mayComeBack ? new OwnReadings() : null;
     }
 
     /** As {@link Source#find}. After a null, the row is there in the next pass. */
     @Nullable
     Decoder row(Call call, Encoder key) {
-        if (readings != null) {
-            note(new Reading(call.group(), Range.of(key.toBytes())));
+        if (readings != null || own != null) {
+            note(call, new Reading(call.group(), Range.of(key.toBytes())));
         }
         Decoder row = source.find(call.group(), key.buffer(), key.size(), frame);
         if (row != null) {
@@ -71,9 +81,7 @@ final class Lookups implements Guesser.Rows {
 
     Scan range(Call call, Range range, long maxBytes, ScannedRows into) {
         Reading reading = new Reading(call.group(), range);
-        if (readings != null) {
-            note(reading);
-        }
+        note(call, reading);
         Lookup lookup = fetched == null ? null : fetched.get(reading);
         boolean filled = lookup != null && lookup.isFilled();
         if (lookup != null && filled && !(lookup.isCutShort() && lookup.maxBytes() < maxBytes)) {
@@ -87,10 +95,11 @@ final class Lookups implements Guesser.Rows {
         if (filled) {
             return Scan.TOO_MANY;
         }
-        // A call that has moved once has the rows of this node's group brought to it, however many they are.
+        // A call that has moved has the rows of this node's group brought to it, however many they are. One that came
+        // here
+        // for its callees goes on to its own rows.
         boolean stays = chain.extras.moved() && call.group() == host.settings.group();
-        boolean canMove = !stays && !(call.parent == null && chain.extras.moved());
-        lookup(reading, true, canMove ? Math.min(maxBytes, Source.REMOTE_SCAN_BYTES) : maxBytes)
+        lookup(reading, true, stays ? maxBytes : Math.min(maxBytes, Source.REMOTE_SCAN_BYTES))
                 .await();
         return Scan.AWAITED;
     }
@@ -135,9 +144,9 @@ final class Lookups implements Guesser.Rows {
         }
     }
 
-    /** Counts the rows of a run that has finished. */
-    void count(Call call, int rows) {
-        rowsRead += rows;
+    /** Counts the gets and scans of a run that has finished, and the rows that they came to. */
+    void count(Call call, int lookups, int rows) {
+        rowsRead += lookups;
         Span span = call.notes().span;
         if (span != null) {
             span.rows = rows;
@@ -145,13 +154,17 @@ final class Lookups implements Guesser.Rows {
     }
 
     /** Adds what a moved call read. */
-    void note(List<Reading> elsewhere) {
-        elsewhere.forEach(this::note);
+    void note(Conclusion elsewhere) {
+        elsewhere.readings().forEach(this::note);
+        Heights entered = elsewhere.heights();
+        for (int group = entered.next(0); own != null && group >= 0; group = entered.next(group + 1)) {
+            own.addAnyIn(group);
+        }
     }
 
     List<Reading> readings() throws Refusal {
         if (readings == null) {
-            return List.of();
+            return own == null ? List.of() : own.toList();
         }
         if (readings.size() > Reading.MOST
                 || readings.stream().mapToLong(Reading::bytes).sum() > Reading.MOST_BYTES) {
@@ -197,6 +210,13 @@ final class Lookups implements Guesser.Rows {
             source.fetch(lookup);
         }
         return lookup;
+    }
+
+    private void note(Call call, Reading reading) {
+        note(reading);
+        if (own != null && call.shard.name().equals(ownShard)) {
+            own.add(reading);
+        }
     }
 
     /** One more than a proof may cover is enough to refuse it. */

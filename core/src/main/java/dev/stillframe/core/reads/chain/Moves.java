@@ -47,11 +47,12 @@ final class Moves {
     static void adopt(CallTree tree, Call call, Conclusion conclusion) {
         ChainState chain = tree.state;
         tree.groups.heights().addAll(conclusion.heights());
-        if (conclusion.result() instanceof Failure failure && !failure.wasThrown()) {
-            chain.refuse(failure);
+        Failure refusal = conclusion.refusal();
+        if (refusal != null) {
+            chain.refuse(refusal);
             return;
         }
-        tree.lookups.note(conclusion.readings());
+        tree.lookups.note(conclusion);
         Budget used = conclusion.spent();
         if (!tree.charge(call, used.subReads() - 1, used.steps(), used.bytes())
                 || !tree.hold(call, conclusion.result().size())) {

@@ -15,7 +15,6 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.codec.BadValueException;
 import dev.stillframe.core.codec.Codec;
-import dev.stillframe.core.codec.UnknownNameException;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.Skew;
@@ -65,6 +64,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
 
     private @Nullable Call firstGathered;
     private boolean knowsCaller;
+    private int lookups;
     private int rows;
     private long rowBytes;
     private long rowHeapBytes;
@@ -178,6 +178,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
         call = open;
         lastCallee = null;
         knowsCaller = false;
+        lookups = 0;
         rows = 0;
         rowBytes = 0;
         rowHeapBytes = 0;
@@ -204,7 +205,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
         if (!tree.charge(call, 0, used, allocated + rowBytes) || !hold(allocated, true)) {
             return;
         }
-        tree.lookups.count(call, rows);
+        tree.lookups.count(call, lookups, rows);
         if (thrown != null) {
             tree.fail(call, thrown);
             return;
@@ -229,7 +230,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
             lesson.read(shard, type, host.key, row);
         }
         int length = row.remaining();
-        if (!count(Range.ROW_OVERHEAD_BYTES + length, HeapBytes.of(length))) {
+        if (!count(1, Range.ROW_OVERHEAD_BYTES + length, HeapBytes.of(length))) {
             return halt();
         }
         return row == Source.NO_ROW
@@ -251,7 +252,9 @@ final class ReadRun extends Run implements Read, Call.Asker {
             return switch (tree.lookups.range(call, affordable, maxBytes, found)) {
                 case FOUND -> {
                     long overhead = Range.ROW_OVERHEAD_BYTES * (found.count() + 1L);
-                    yield count(overhead + found.bytes(), overhead + found.heapBytes()) ? found.decode(table) : halt();
+                    yield count(found.count(), overhead + found.bytes(), overhead + found.heapBytes())
+                            ? found.decode(table)
+                            : halt();
                 }
                 case AWAITED -> haltFor(null, shard.group());
                 case TOO_MANY -> {
@@ -351,15 +354,15 @@ final class ReadRun extends Run implements Read, Call.Asker {
         }
         Codec codec = callee.method.result();
         Codec own = callee.notes().callersCodec;
-        if (own == null) {
-            return cast(codec.isShareable() ? callee.value : codec.isolate(callee.value));
-        }
         try {
+            if (own == null) {
+                return cast(codec.isShareable() ? callee.value : codec.isolate(callee.value));
+            }
             Allowance apart = Budget.of(host.limits).allowance();
             return cast(own.fromBytes(callee.shard.program().metered(apart, () -> codec.toBytes(callee.value))));
-        } catch (UnknownNameException e) {
-            chain.refuse(Arguments.ofAnotherRelease(e));
-            throw e;
+        } catch (RuntimeException e) {
+            chain.refuse(Arguments.ofUnreadableAnswer(callee.method, e));
+            return halt();
         }
     }
 
@@ -383,8 +386,9 @@ final class ReadRun extends Run implements Read, Call.Asker {
     }
 
     /** Counts rows as allocation, and returns false if the chain was refused for it. */
-    private boolean count(long bytes, long heapBytes) {
-        rows++;
+    private boolean count(int found, long bytes, long heapBytes) {
+        lookups++;
+        rows += found;
         rowBytes += bytes;
         rowHeapBytes += Range.ROW_OVERHEAD_BYTES + heapBytes;
         if (rowBytes > chain.terms.budget().bytes()) {

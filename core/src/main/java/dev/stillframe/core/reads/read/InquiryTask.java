@@ -5,6 +5,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.reads.chain.Chain;
 import dev.stillframe.core.reads.chain.Conclusion;
 import dev.stillframe.core.reads.chain.Extras;
+import dev.stillframe.core.reads.chain.OwnReadings;
 import dev.stillframe.core.reads.chain.Question;
 import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.runtime.call.Code;
@@ -25,7 +26,9 @@ final class InquiryTask extends Task {
     private final Inquiry inquiry;
     private final List<@Nullable Chain> chains = new ArrayList<>();
     private final @Nullable Conclusion[] conclusions;
+    private final OwnReadings ownReadings = new OwnReadings();
     private long answerBytes;
+    private int concluded;
 
     /** The groups that its calls had entered when they last waited, or null if they may be in any. */
     private volatile @Nullable BitSet entered = new BitSet();
@@ -95,16 +98,23 @@ final class InquiryTask extends Task {
         Conclusion conclusion = chain.conclusion();
         chain.close();
         chains.set(index, null);
-        conclusions[index] = conclusion;
+        conclusions[index] = inquiry.hasMoved() ? conclusion : gatherReadings(conclusion);
         answerBytes += conclusion.result().size();
         Limits limits = lane.reads.node.limits();
-        if (conclusion.result() instanceof Failure failure && !failure.wasThrown()) {
+        Failure failure = conclusion.refusal();
+        if (failure != null) {
             end(failure.code() == Code.UNAVAILABLE && isGuest() ? new Outcome.Declined() : Outcome.refused(failure));
         } else if (answerBytes > MOST_ANSWER_VALUES * limits.get(Limit.VALUE_BYTES)) {
             String why = "the answers that " + inquiry.trail().hops().getFirst() + " read come to more than "
                     + MOST_ANSWER_VALUES + " times " + limits.describe(Limit.VALUE_BYTES);
             refuse(new Failure(Code.OVER_BUDGET, why));
         }
+    }
+
+    /** The last conclusion carries the readings of all, so that one bound holds for them. */
+    private Conclusion gatherReadings(Conclusion conclusion) {
+        conclusion.readings().forEach(ownReadings::add);
+        return conclusion.with(++concluded == conclusions.length ? ownReadings.toList() : List.of());
     }
 
     /** Whether it is another node's, which could run it too. */

@@ -222,8 +222,9 @@ final class LaneSource implements Source {
             Lookup lookup = errand.ranges().get(i);
             List<Entry> rows = served.scans().get(i);
             if (lookup.maxBytes() > Fetch.MOST_SCAN_BYTES && Range.bytesOf(rows) > Fetch.MOST_SCAN_BYTES) {
-                String why = "a scan in another group returns more than " + Fetch.MOST_SCAN_BYTES + " bytes";
-                lookup.fail(new Failure(Code.OVER_BUDGET, why));
+                String why =
+                        "this replica lacks the frame of a scan that returns over " + Fetch.MOST_SCAN_BYTES + " bytes";
+                lookup.fail(new Failure(Code.UNAVAILABLE, why));
             } else {
                 lookup.fill(rows, served.height(), served.node());
             }

@@ -27,7 +27,7 @@ public record Shelf(String shard, boolean keyed) {
         return new Shelf(shard, identity instanceof Identity.Key);
     }
 
-    static List<Shelf> all(Rows state) {
+    public static List<Shelf> all(Rows state) {
         List<Shelf> shelves = new ArrayList<>();
         for (boolean keyed : new boolean[] {true, false}) {
             StateKeys.firstNames(state, spaceOf(keyed)).forEach(shard -> shelves.add(new Shelf(shard, keyed)));

@@ -12,6 +12,7 @@ import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,6 +32,7 @@ public final class Transaction implements WritableRows {
 
     private final Rows state;
     private final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+    private final Gaps gaps = new Gaps();
     private final List<Range> reads = new ArrayList<>();
     private final List<Posting> postings = new ArrayList<>();
     private final List<Posting> timed = new ArrayList<>();
@@ -46,6 +48,8 @@ public final class Transaction implements WritableRows {
     private long rowsTouched;
     private long writeCount;
     private long ids;
+    private boolean madeIds;
+    private @Nullable String timedShard;
 
     Transaction(Rows state, long ids) {
         this.state = state;
@@ -63,6 +67,19 @@ public final class Transaction implements WritableRows {
     public boolean writesIn(Range range) {
         byte[] first = writes.ceilingKey(range.from());
         return first != null && Arrays.compareUnsigned(first, range.to()) < 0;
+    }
+
+    public boolean hasMadeIds() {
+        return madeIds;
+    }
+
+    /** Its shard, if the update has asked for the time. */
+    public @Nullable String timedShard() {
+        return timedShard;
+    }
+
+    void noteTimeIn(String shard) {
+        timedShard = shard;
     }
 
     public List<Posting> postings() {
@@ -150,15 +167,45 @@ public final class Transaction implements WritableRows {
         if (range.isEmpty()) {
             return List.of();
         }
-        int limit = (int) Math.min(Integer.MAX_VALUE, (long) range.limit() + deletes);
-        List<Entry> stored = state.scan(range.from(), range.to(), limit, maxBytes, range.backward());
-        NavigableMap<byte[], byte[]> own = writes.subMap(range.from(), true, range.to(), false);
+        Range rest = gaps.skip(range);
+        List<Entry> stored = rest.isEmpty() ? List.of() : storedFor(rest, maxBytes);
+        NavigableMap<byte[], byte[]> own = rest.isEmpty() ? Collections.emptyNavigableMap() : writesUpTo(stored, rest);
         List<Entry> rows =
                 own.isEmpty() ? stored.subList(0, Math.min(stored.size(), range.limit())) : merge(stored, own, range);
-        bytes += Math.max(Range.bytesOf(stored), Range.bytesOf(rows));
+        long storedBytes = Range.bytesOf(stored);
+        if (deletes > 0 && storedBytes <= maxBytes) {
+            gaps.note(range, rows);
+        }
+        bytes += Math.max(storedBytes, Range.bytesOf(rows));
         rowsTouched += 1 + stored.size();
         reads.add(range.seenBy(rows));
         return rows;
+    }
+
+    /** Enough stored rows to fill a scan without those that it has deleted. */
+    private List<Entry> storedFor(Range range, long maxBytes) {
+        long most = Math.min(Integer.MAX_VALUE, (long) range.limit() + deletes);
+        for (long limit = range.limit(); ; limit = Math.min(2 * limit, most)) {
+            List<Entry> stored = state.scan(range.from(), range.to(), (int) limit, maxBytes, range.backward());
+            if (limit == most || stored.size() < limit || fills(stored, range)) {
+                return stored;
+            }
+        }
+    }
+
+    private boolean fills(List<Entry> stored, Range range) {
+        return stored.size() >= range.limit()
+                && (deletes == 0
+                        || stored.stream()
+                                        .filter(row -> writes.get(row.key()) != DELETED)
+                                        .count()
+                                >= range.limit());
+    }
+
+    /** Its writes in a range, but none beyond the stored rows if those fill the scan. */
+    private NavigableMap<byte[], byte[]> writesUpTo(List<Entry> stored, Range range) {
+        Range seen = fills(stored, range) ? range.seenBy(stored) : range;
+        return writes.subMap(seen.from(), true, seen.to(), false);
     }
 
     @Override
@@ -174,6 +221,9 @@ public final class Transaction implements WritableRows {
         bytes += key.length + value.length;
         loggedBytes += key.length + value.length + Range.ROW_OVERHEAD_BYTES;
         writes.put(key, value);
+        if (value != DELETED) {
+            gaps.fill(key);
+        }
     }
 
     @Override
@@ -192,6 +242,7 @@ public final class Transaction implements WritableRows {
     }
 
     long nextId(int group, Topology topology) {
+        madeIds = true;
         ids = Ids.nextCount(ids, group, topology);
         return Ids.of(ids, group, topology);
     }

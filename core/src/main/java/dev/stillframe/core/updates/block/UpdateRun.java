@@ -237,6 +237,7 @@ final class UpdateRun extends Run implements Update {
     @Override
     public Instant now() {
         proceed();
+        transaction.noteTimeIn(shard.name());
         return instantOf(time);
     }
 
@@ -271,8 +272,12 @@ final class UpdateRun extends Run implements Update {
         proceed();
         try {
             return kept.readAnswer(read.result(), bytes);
-        } catch (UnknownNameException e) {
-            refusal = Arguments.ofAnotherRelease(e);
+        } catch (RuntimeException e) {
+            if (regime.version() < Version.THIRD && !(e instanceof UnknownNameException)) {
+                // Earlier releases let the code catch this, and they must reproduce the block.
+                throw e;
+            }
+            refusal = Arguments.ofUnreadableAnswer(read, e);
             return halt();
         }
     }

@@ -8,15 +8,16 @@ import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
-import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.run.Logged;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.group.work.Guard;
 import dev.stillframe.core.group.work.Subject;
+import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.call.Result;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Block;
 import dev.stillframe.core.updates.block.BlockRun;
@@ -28,8 +29,10 @@ import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.ReadFrame;
 import dev.stillframe.core.updates.block.Receipt;
 import dev.stillframe.core.updates.block.ReceiptIndex;
+import dev.stillframe.core.updates.block.Shelf;
 import dev.stillframe.core.updates.block.Transaction;
 import dev.stillframe.core.updates.reproduce.Proposal;
+import dev.stillframe.core.updates.submit.Settled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -50,13 +53,13 @@ final class Cut {
     private static final long FULL_MICROS = 15_000;
 
     /**
-     * What an update that keeps losing has read. Younger updates that would change it wait.
+     * What the try of an update that keeps losing rests on. Younger updates that would spoil it wait.
      *
      * @param awaited the groups that its reads may be waiting for
      * @param carried it comes from the cut before, so older updates see it too. It binds those that have begun to wait for
      *     its frame. If they went between two tries of one frame, a hot key would get through only one try each time
      */
-    record Claim(List<Range> reads, long frame, BitSet awaited, boolean carried) {}
+    record Claim(Premises premises, long frame, BitSet awaited, boolean carried) {}
 
     /** A finished block. {@code proposal} is null if there is nothing to reproduce, or nobody to do it. */
     record Product(
@@ -87,6 +90,7 @@ final class Cut {
     private boolean closed;
     private boolean reshardKnown;
     private @Nullable Reshard reshard;
+    private @Nullable List<Shelf> shelves;
     private @Nullable Product product;
 
     /** {@code branch} is as in {@link ReceiptIndex.View}. */
@@ -181,6 +185,14 @@ final class Cut {
         return run.findReceipt(leading.receipts(), receipts, shard, identity);
     }
 
+    /** Those that held receipts when this cut began. */
+    List<Shelf> shelves() {
+        if (shelves == null) {
+            shelves = Shelf.all(receipts.state());
+        }
+        return shelves;
+    }
+
     /** Counts a run, whether or not it takes effect. */
     void count(Execution execution) {
         steps += execution.steps();
@@ -252,6 +264,10 @@ final class Cut {
                             execution.transaction().writtenKeys(),
                             stamp(),
                             reads == null ? RecentWrites.NO_FRAME : reads.frame());
+            String timed = execution.transaction().timedShard();
+            if (timed != null) {
+                leading.recentWrites().addTime(timed, stamp(), item.inputs().time());
+            }
         }
         if (execution != null) {
             show(execution.logged());
@@ -274,6 +290,23 @@ final class Cut {
     void reply(Ticket ticket, Response response) {
         want();
         whenLogged(() -> leading.replies().hold(ticket, stamp(), response, null));
+    }
+
+    /** Gives the reply that a receipt holds, once every group has sealed the block that it is of. */
+    void replay(Ticket ticket, Receipt receipt) {
+        Response response = switch (receipt.result()) {
+            case Failure thrown -> thrown;
+            case Result.Value value -> new Answer(value.bytes());
+        };
+        var place = new Settled.Place(receipt.group(), receipt.height(), receipt.reads());
+        wantSeal(receipt.stamp());
+        whenLogged(() -> leading.replies().hold(ticket, receipt.stamp(), response, place));
+    }
+
+    /** Replies with nothing once this block is certified, which shows that this node still led. */
+    void passBarrier(Ticket ticket) {
+        want();
+        whenLogged(() -> leading.replies().passBarrier(ticket, stamp()));
     }
 
     void refuse(Ticket ticket, Failure failure) {
@@ -303,7 +336,7 @@ final class Cut {
     @Nullable
     Claim claimAgainst(Transaction transaction, long frame, Predicate<Claim> binds) {
         for (Claim claim : claims) {
-            if (claim.frame() != frame && claim.reads().stream().anyMatch(transaction::writesIn) && binds.test(claim)) {
+            if (claim.premises().areSpoiltBy(transaction, claim.frame() == frame) && binds.test(claim)) {
                 return claim;
             }
         }

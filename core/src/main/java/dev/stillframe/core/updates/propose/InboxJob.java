@@ -40,6 +40,14 @@ final class InboxJob implements Job {
     /** Each message waits this long before it overfills a queue, which bounds how fast that queue can grow. */
     private static final long STUCK_MICROS = 200_000;
 
+    /**
+     * A handler that has run out of time this often, after this many rounds of calls in all with none held up, makes too many
+     * ever to finish.
+     */
+    private static final int MOST_VAIN_TRIALS = 3;
+
+    private static final int MOST_VAIN_ROUNDS = 1_000;
+
     private final Leading leading;
     private final Node node;
     private final Channel channel;
@@ -53,9 +61,14 @@ final class InboxJob implements Job {
     /** Messages up to this one fail rather than wait, at an operator's word. */
     private long skippedUpTo;
 
+    /** The stamp of the last cut in which it handled a message. */
+    private long handledAt;
+
     // These are about the next message.
     private @Nullable Trial trial;
     private long triedSequence;
+    private int vainTrials;
+    private int vainRounds;
     private @Nullable String cause;
     private @Nullable ShrinkSearch search;
     private long retryAt;
@@ -120,6 +133,11 @@ final class InboxJob implements Job {
     }
 
     @Override
+    public boolean hasMovedOnIn(Cut cut) {
+        return handledAt == cut.stamp();
+    }
+
+    @Override
     public long frame() {
         return trial == null ? Long.MAX_VALUE : trial.frame();
     }
@@ -157,6 +175,7 @@ final class InboxJob implements Job {
                 return false;
             }
             queued.remove(next);
+            handledAt = cut.stamp();
             trial = null;
             cause = null;
             search = null;
@@ -176,6 +195,10 @@ final class InboxJob implements Job {
     }
 
     private boolean handle(Cut cut, Message message) {
+        if (triedSequence != message.sequence()) {
+            vainTrials = 0;
+            vainRounds = 0;
+        }
         // A block that is discarded can make an earlier message the next again, and a trial is of one message only.
         if (trial == null || triedSequence != message.sequence()) {
             trial = trialOf(leading, message);
@@ -191,8 +214,23 @@ final class InboxJob implements Job {
             boolean draining = reshard != null && reshard.drains(channel);
             return ready != null && (draining || !cut.holdsMessagesOf(ready.execution())) && admit(cut, message, ready);
         } catch (Refusal e) {
-            return refused(cut, message, e.failure());
+            return refused(cut, message, isHopeless(e.failure()) ? tooManyRounds(message) : e.failure());
         }
+    }
+
+    /** Counts a trial that ran out of time though nothing held it up, and returns whether there have been too many. */
+    private boolean isHopeless(Failure failure) {
+        int rounds = trial != null && failure.code() == Code.DEADLINE ? trial.unhinderedRounds() : 0;
+        vainTrials = rounds == 0 ? 0 : vainTrials + 1;
+        vainRounds = rounds == 0 ? 0 : vainRounds + rounds;
+        return vainTrials >= MOST_VAIN_TRIALS && vainRounds >= MOST_VAIN_ROUNDS;
+    }
+
+    private Failure tooManyRounds(Message message) {
+        return new Failure(
+                Code.OVER_BUDGET,
+                channel.to() + "." + message.letter().method() + " makes more calls one after another than fit in "
+                        + node.limits().describe(Limit.MAX_DEADLINE_MS) + ": start them together, with askEach");
     }
 
     /** A leader of 0.2.0 sends a timer to the shard that had its key when it was set. */

@@ -19,6 +19,11 @@ interface Job {
         return false;
     }
 
+    /** Whether it has finished some work in this cut and gone on to more, which is younger than the other jobs. */
+    default boolean hasMovedOnIn(Cut cut) {
+        return false;
+    }
+
     /** The frame at which it is being tried, or {@link Long#MAX_VALUE}. */
     default long frame() {
         return Long.MAX_VALUE;

@@ -11,6 +11,7 @@ final class JobQueue {
     private final Consumer<Job> ended;
     private final ArrayDeque<Job> unattempted = new ArrayDeque<>();
     private final List<Job> waiting = new ArrayList<>();
+    private final List<Job> movedOn = new ArrayList<>();
     private final List<Job> over = new ArrayList<>();
     private int size;
 
@@ -43,7 +44,8 @@ final class JobQueue {
         while (!unattempted.isEmpty() && !cut.isFull()) {
             boolean done =
                     which.test(unattempted.element()) && unattempted.element().attempt(cut);
-            (done ? over : waiting).add(unattempted.remove());
+            Job job = unattempted.remove();
+            (done ? over : job.hasMovedOnIn(cut) ? movedOn : waiting).add(job);
         }
     }
 
@@ -51,6 +53,8 @@ final class JobQueue {
     int settle(Cut cut) {
         int leftOver = unattempted.size();
         List<Job> gone = List.copyOf(over);
+        unattempted.addAll(movedOn);
+        movedOn.clear();
         putFirst(waiting);
         waiting.clear();
         over.clear();

@@ -3,11 +3,14 @@ package dev.stillframe.core.updates.propose;
 import dev.stillframe.core.group.ledger.Range;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
-/** Who wrote each key since the oldest frame at which an update is being tried. */
+/** Who wrote each key since the oldest frame at which an update is being tried, and what time each shard was last told. */
 final class RecentWrites {
     /** The frame of an update that made no reads. */
     static final long NO_FRAME = -1;
@@ -19,6 +22,10 @@ final class RecentWrites {
 
     private record Unindexed(Set<byte[]> keys, long stamp, long frame) {}
 
+    private record Told(long stamp, long timeMicros) {}
+
+    private final Map<String, Told> times = new HashMap<>();
+
     /** Most are forgotten before any update has asked about a conflict. */
     private final ArrayDeque<Unindexed> unindexed = new ArrayDeque<>();
 
@@ -27,6 +34,16 @@ final class RecentWrites {
 
     void add(Set<byte[]> keys, long stamp, long frame) {
         unindexed.add(new Unindexed(keys, stamp, frame));
+    }
+
+    void addTime(String shard, long stamp, long timeMicros) {
+        times.put(shard, new Told(stamp, timeMicros));
+    }
+
+    /** Whether an update of a shard has been committed since a frame, and was told a time later than this one. */
+    boolean hasToldLater(String shard, long frame, long timeMicros) {
+        Told last = times.get(shard);
+        return last != null && last.stamp() > frame && last.timeMicros() > timeMicros;
     }
 
     private void index(Set<byte[]> keys, long stamp, long frame) {
@@ -40,12 +57,21 @@ final class RecentWrites {
 
     /** Whether anything read was changed after a frame, other than by updates tried at that very frame. */
     boolean conflictWith(List<Range> reads, long frame) {
+        return anyIn(reads, write -> (write.frame() == frame ? write.earlierStamp() : write.stamp()) > frame);
+    }
+
+    /** Whether anything read was changed after a frame, by any update. */
+    boolean haveChanged(List<Range> reads, long frame) {
+        return !reads.isEmpty() && anyIn(reads, write -> write.stamp() > frame);
+    }
+
+    private boolean anyIn(List<Range> reads, Predicate<Write> counts) {
         for (Unindexed next = unindexed.poll(); next != null; next = unindexed.poll()) {
             index(next.keys(), next.stamp(), next.frame());
         }
         for (Range range : reads) {
             for (Write write : writes.subMap(range.from(), range.to()).values()) {
-                if ((write.frame() == frame ? write.earlierStamp() : write.stamp()) > frame) {
+                if (counts.test(write)) {
                     return true;
                 }
             }

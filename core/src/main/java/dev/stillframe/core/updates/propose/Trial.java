@@ -2,11 +2,14 @@ package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.reads.chain.Conclusion;
+import dev.stillframe.core.reads.chain.OwnReadings;
 import dev.stillframe.core.reads.chain.Question;
 import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.reads.chain.Trail;
@@ -24,6 +27,7 @@ import dev.stillframe.core.updates.block.Execution;
 import dev.stillframe.core.updates.block.Inputs;
 import dev.stillframe.core.updates.block.ReadFrame;
 import dev.stillframe.core.updates.block.Task;
+import dev.stillframe.core.updates.block.Transaction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -38,11 +42,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tries of one update. A try runs the update, starts the reads that it asks for at one frame, and runs it again as
- * their answers come. It succeeds if what the update read in its own service is unchanged since that frame.
+ * their answers come. It succeeds if its catalog and its {@link Premises} are unchanged since that frame.
  */
 final class Trial implements Answers {
     /** The recorded answers of one update, as a multiple of the limit on one value. */
     private static final int ANSWER_VALUES = 4;
+
+    /** Groups' times of day differ by less than this, unless some group's clocks are wrong. */
+    private static final long NEAR_MICROS = 1_000_000;
 
     /** A run that can go into the block. */
     record Ready(Execution execution, Inputs inputs) {}
@@ -54,6 +61,8 @@ final class Trial implements Answers {
         final long frame;
         final long timeMicros;
         final Budget budget;
+        final Catalog catalog;
+        final OwnReadings ownReadings = new OwnReadings();
         final Map<Question, Conclusion> answers = new HashMap<>();
         final Set<Question> outstanding = new HashSet<>();
 
@@ -61,14 +70,20 @@ final class Trial implements Answers {
         final Map<Question, Inquiries.Asked> started = new HashMap<>();
 
         final BitSet awaited = new BitSet();
+        List<Range> calledReads = List.of();
         boolean awaitsSilentGroup;
+
+        /** The group's count of ids when it last asked. */
+        long ids;
+
         long answerBytes;
         long heldBytes;
 
         @Nullable
         Failure refusal;
 
-        Try(long frame, long timeMicros, Budget budget) {
+        Try(long frame, long timeMicros, Budget budget, Catalog catalog) {
+            this.catalog = catalog;
             this.timeMicros = timeMicros;
             this.frame = frame;
             this.budget = budget;
@@ -86,13 +101,14 @@ final class Trial implements Answers {
     /** Until when it waits for any claim. */
     private final long patientUntil;
 
+    private final Rounds rounds;
     private final List<Conclusion> used = new ArrayList<>();
     private final Set<Question> missing = new LinkedHashSet<>();
     private @Nullable Try current;
     private List<Range> reads = List.of();
 
-    /** What its furthest lost try read. A new try may come to those rows only after its calls. */
-    private List<Range> lostReads = List.of();
+    /** What its lost tries rested on. A new try may come to those rows only after its calls. */
+    private Premises lost = Premises.NONE;
 
     private long earliestMicros;
     /** Once it has lost a try, it claims what it read, so that a hot key cannot starve it. */
@@ -113,6 +129,7 @@ final class Trial implements Answers {
         this.node = leading.node();
         this.after = after;
         this.deadlineAt = deadlineAt;
+        this.rounds = new Rounds(node.now(), deadlineAt);
         // It keeps time for its commit and a reply that a silent group holds up, but always waits for a quick chain.
         long allowed = deadlineAt - node.now();
         this.patientUntil =
@@ -121,6 +138,11 @@ final class Trial implements Answers {
 
     boolean hasConflicted() {
         return claiming;
+    }
+
+    /** See {@link Rounds#unhindered}. */
+    int unhinderedRounds() {
+        return rounds.unhindered(node.now());
     }
 
     long heldBytes() {
@@ -137,10 +159,15 @@ final class Trial implements Answers {
         if (cut.stamp() <= after) {
             return null;
         }
-        if (!cut.admits(maker.subject())) {
+        if (isNearlyDue(cut) || !cut.admits(maker.subject())) {
             return null;
         }
-        if (current != null && (hasChanged(reads, current) || hasChanged(lostReads, current))) {
+        if (current != null && current.catalog != cut.run().catalog()) {
+            // Its questions were put to other shards, or by other code.
+            reads = List.of();
+            begin(cut, cut.stamp());
+        }
+        if (current != null && hasConflict(current)) {
             restart(cut);
         }
         if (current != null && wasOutrunByTheClock(current, cut)) {
@@ -168,14 +195,17 @@ final class Trial implements Answers {
         if (ran.execution().result() == null) {
             reads = ran.execution().transaction().reads();
             Try attempt = begin(cut, cut.previousStamp());
-            missing.forEach(question -> ask(cut, attempt, ran.task(), question));
+            askMissing(cut, attempt, ran.task());
         }
     }
 
     private void claim(Cut cut, Try attempt, boolean carried) {
         if (!attempt.awaitsSilentGroup) {
-            cut.claim(new Cut.Claim(reads, attempt.frame, attempt.awaited, carried));
-            cut.claim(new Cut.Claim(lostReads, attempt.frame, attempt.awaited, carried));
+            var read = new Premises(reads, attempt.calledReads, false, null);
+            for (Premises premises : List.of(read, lost)) {
+                Premises claimed = waiting ? premises : premises.shared();
+                cut.claim(new Cut.Claim(claimed, attempt.frame, attempt.awaited, carried));
+            }
         }
     }
 
@@ -203,6 +233,18 @@ final class Trial implements Answers {
         }
         used.add(known);
         return known.result();
+    }
+
+    /** A timer from a group whose time is a little ahead waits, or this shard's next update would be told an earlier time. */
+    private boolean isNearlyDue(Cut cut) {
+        long aheadMicros = earliestMicros - cut.timeAt(cut.stamp());
+        return aheadMicros > 0 && aheadMicros <= NEAR_MICROS;
+    }
+
+    private boolean hasConflict(Try attempt) {
+        return hasChanged(reads, attempt)
+                || hasChanged(lost.reads(), attempt)
+                || leading.recentWrites().haveChanged(attempt.calledReads, attempt.frame);
     }
 
     private boolean hasChanged(List<Range> ranges, Try attempt) {
@@ -238,9 +280,12 @@ final class Trial implements Answers {
     }
 
     private @Nullable Ready run(Cut cut, Task.Maker maker) throws Refusal {
-        // Tries of one frame may commit in any order, so they share its time. The run before a try only finds its
-        // reads.
-        long time = Math.max(earliestMicros, current == null ? cut.timeAt(cut.stamp()) : current.timeMicros);
+        // Tries of one frame may commit in any order, so they share its time, until their shard has seen a later one.
+        String shard = maker.subject().shard();
+        boolean overtaken =
+                current != null && leading.recentWrites().hasToldLater(shard, current.frame, current.timeMicros);
+        long time =
+                Math.max(earliestMicros, current == null || overtaken ? cut.timeAt(cut.stamp()) : current.timeMicros);
         Ran ran = execute(cut, maker, time);
         Task task = ran.task();
         Execution execution = ran.execution();
@@ -256,12 +301,12 @@ final class Trial implements Answers {
         }
         reads = execution.transaction().reads();
         Try attempt = current != null ? current : begin(cut, firstFrame(cut));
-        if (hasChanged(reads, attempt)) {
+        if (hasChanged(reads, attempt) || hasLostIdsOrTime(cut, attempt, execution.transaction(), overtaken)) {
             restart(cut);
             return run(cut, maker);
         }
         if (!missing.isEmpty()) {
-            missing.forEach(question -> ask(cut, attempt, task, question));
+            askMissing(cut, attempt, task);
             return null;
         }
         if (cut.stamp() <= attempt.frame) {
@@ -269,6 +314,23 @@ final class Trial implements Answers {
         }
         ReadFrame at = readFrame(attempt, task, execution);
         return isInOrder(at, cut) ? unlessClaimed(cut, execution, time, at) : null;
+    }
+
+    /**
+     * Whether a run asks other questions than the last, having been given other ids or a later time. It would do so again
+     * and again, so from now on it claims those.
+     */
+    private boolean hasLostIdsOrTime(Cut cut, Try attempt, Transaction transaction, boolean overtaken) {
+        boolean otherIds = transaction.hasMadeIds() && cut.run().ids() != attempt.ids;
+        String timed = overtaken ? transaction.timedShard() : null;
+        if (missing.isEmpty()
+                || !(otherIds || timed != null)
+                || new HashSet<>(used).containsAll(attempt.answers.values())) {
+            return false;
+        }
+        lost = otherIds ? lost.withIds() : lost;
+        lost = timed != null ? lost.withTimeOf(timed) : lost;
+        return true;
     }
 
     /**
@@ -329,7 +391,7 @@ final class Trial implements Answers {
 
     private void restart(Cut cut) {
         claiming = true;
-        lostReads = reads.size() >= lostReads.size() ? reads : lostReads;
+        lost = lost.after(reads, current == null ? List.of() : current.calledReads);
         node.counters().increment(Counter.CONFLICTS);
         // Or each update that it has let through would make it claim again, and stop the next.
         boolean awaitedSilentGroup = current != null && current.awaitsSilentGroup;
@@ -337,9 +399,17 @@ final class Trial implements Answers {
     }
 
     private Try begin(Cut cut, long frame) {
-        current = new Try(frame, cut.timeAt(frame), Budget.of(node.limits()));
+        current = new Try(
+                frame, cut.timeAt(frame), Budget.of(node.limits()), cut.run().catalog());
+        rounds.beginTry();
         cut.wantSeal(frame);
         return current;
+    }
+
+    private void askMissing(Cut cut, Try attempt, Task task) {
+        attempt.ids = cut.run().ids();
+        rounds.add(node.now());
+        missing.forEach(question -> ask(cut, attempt, task, question));
     }
 
     private void ask(Cut cut, Try attempt, Task task, Question question) {
@@ -350,6 +420,8 @@ final class Trial implements Answers {
                 List.of(new Question(shard.name(), method.name(), new byte[0])),
                 method.readsOwnService() ? null : shard.name());
         Terms terms = new Terms(attempt.frame, deadlineAt, trail, attempt.budget);
+        // A reader of release 0.2.0 would not say what the calls read in this shard.
+        boolean mustRunHere = method.readsOwnService() && cut.run().regime().version() < Version.THIRD;
         attempt.outstanding.add(question);
         cut.afterRun(() -> attempt.started.put(
                 question,
@@ -357,7 +429,7 @@ final class Trial implements Answers {
                         .ask(
                                 question,
                                 terms,
-                                mustWatchReads(),
+                                mustRunHere || mustWatchReads(),
                                 conclusion -> leading.turnstile()
                                         .pass(() -> answered(attempt, task, question, conclusion)))));
     }
@@ -373,9 +445,13 @@ final class Trial implements Answers {
     private void answered(Try attempt, Task task, Question question, Conclusion conclusion) {
         attempt.outstanding.remove(question);
         attempt.started.remove(question);
-        if (conclusion.result() instanceof Failure failure && !failure.wasThrown()) {
-            attempt.refusal = failure;
+        if (conclusion.refusal() != null) {
+            attempt.refusal = conclusion.refusal();
             return;
+        }
+        if (!conclusion.readings().isEmpty()) {
+            conclusion.readings().forEach(attempt.ownReadings::add);
+            attempt.calledReads = attempt.ownReadings.rangesIn(task.invocation().shard());
         }
         long bytes = conclusion.result().size();
         if (attempt.answerBytes + bytes > mostAnswerBytes()) {
@@ -387,7 +463,7 @@ final class Trial implements Answers {
             attempt.answerBytes += bytes;
             attempt.heldBytes += HeapBytes.of(bytes);
             leading.backlog().add(HeapBytes.of(bytes));
-            attempt.answers.put(question, conclusion);
+            attempt.answers.put(question, conclusion.with(List.of()));
         }
     }
 
