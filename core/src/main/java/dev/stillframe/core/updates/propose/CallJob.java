@@ -7,21 +7,17 @@ import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.work.Subject;
-import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
-import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.core.runtime.call.Response;
-import dev.stillframe.core.runtime.call.Result;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.Receipt;
+import dev.stillframe.core.updates.block.Shelf;
 import dev.stillframe.core.updates.block.Task;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Parsed;
-import dev.stillframe.core.updates.submit.Settled;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +34,9 @@ final class CallJob implements Job {
     private long generation;
 
     private @Nullable Parsed parsed;
+
+    /** Whether no shard here has a receipt of its attempt. None can appear while it waits. */
+    private boolean neverRan;
 
     CallJob(Leading leading, Ticket ticket, Command.Call call) {
         this.leading = leading;
@@ -92,6 +91,10 @@ final class CallJob implements Job {
         // The receipt comes first. Until it is known to be missing, a refusal could deny what an earlier copy did.
         String key = request.idempotencyKey();
         Receipt receipt = findReceipt(cut);
+        if (receipt == null && key == null && mayHaveRun && !neverRan) {
+            receipt = findAttemptInAnyShard(cut);
+            neverRan = receipt == null;
+        }
         if (receipt == null && isFromBeforeResharding(cut)) {
             if (!readdress(cut)) {
                 return false;
@@ -138,8 +141,8 @@ final class CallJob implements Job {
         Identity identity = key == null ? ticket.attempt() : cut.run().identityOf(key, request, call.argument());
         var item = new Item.Call(
                 request.service(), request.method(), call.argument(), request.caller(), identity, ready.inputs());
-        reply(
-                cut,
+        cut.replay(
+                ticket,
                 cut.run()
                         .receiptOf(
                                 item,
@@ -181,6 +184,17 @@ final class CallJob implements Job {
         return cut.findReceipt(request.service(), key == null ? ticket.attempt() : new Identity.Key(key));
     }
 
+    /** An attempt's receipt stays with the shard that ran it, which may have come and gone since its sender chose one. */
+    private @Nullable Receipt findAttemptInAnyShard(Cut cut) {
+        for (Shelf shelf : cut.shelves()) {
+            Receipt receipt = shelf.keyed() ? null : cut.findReceipt(shelf.shard(), ticket.attempt());
+            if (receipt != null) {
+                return receipt;
+            }
+        }
+        return null;
+    }
+
     private Task.Maker makerOf(Parsed call) {
         return Task.makerOf(new Subject(request.service(), request.method(), call.argument()), request.caller());
     }
@@ -197,7 +211,7 @@ final class CallJob implements Job {
                         Code.BAD_REQUEST, "this idempotency key was used for another call of " + request.service());
             }
         }
-        reply(cut, receipt);
+        cut.replay(ticket, receipt);
         return true;
     }
 
@@ -219,15 +233,5 @@ final class CallJob implements Job {
             parsed = cut.guarded(subject, () -> Parsed.of(request, catalog, node.limits(), node.group()));
         }
         return parsed;
-    }
-
-    private void reply(Cut cut, Receipt receipt) {
-        Response response = switch (receipt.result()) {
-            case Failure thrown -> thrown;
-            case Result.Value value -> new Answer(value.bytes());
-        };
-        var place = new Settled.Place(receipt.group(), receipt.height(), receipt.reads());
-        cut.wantSeal(receipt.stamp());
-        cut.whenLogged(() -> leading.replies().hold(ticket, receipt.stamp(), response, place));
     }
 }
