@@ -23,6 +23,9 @@ public final class ClusterFile {
             "grid_block_interval_ms",
             "grid_batch_ms");
 
+    /** The longest deadline that the Java and TypeScript clients take. */
+    private static final long LONGEST_CLIENT_CALL_MS = 300_000;
+
     public static final String NAME = "cluster.toml";
 
     /** A client key that is being rotated has this too. It is listed twice, with the new hash first. */
@@ -74,7 +77,13 @@ public final class ClusterFile {
         }
         RETIRED_LIMITS.stream().filter(table::has).forEach(key -> table.number(key, 1, Integer.MAX_VALUE));
         table.done();
-        return limits;
+        return limits.with(Limit.IDEMPOTENCY_MS, Math.max(limits.get(Limit.IDEMPOTENCY_MS), leastKeyLifeMs(limits)));
+    }
+
+    /** A key must outlast the retries of one call. Earlier releases took less, so a file that asks for that is not refused. */
+    private static long leastKeyLifeMs(Limits limits) {
+        long attemptMs = Math.max(limits.get(Limit.UPDATE_DEADLINE_MS), limits.get(Limit.MAX_DEADLINE_MS));
+        return Math.min(LONGEST_CLIENT_CALL_MS + attemptMs, maximum(Limit.IDEMPOTENCY_MS));
     }
 
     private static long maximum(Limit limit) {

@@ -19,6 +19,9 @@ class SuspectedUpdatesTest {
             static final Table<Integer, Integer> ROWS = Table.of("rows", Integer.class, Integer.class);
             @Exposed public static int load(Update cx) { cx.put(ROWS, 0, 1); return 1; }
             @Exposed public static int other(Update cx) { return 2; }
+            @Exposed public static void order(Update cx) { cx.send(Shop::loadLater, null); }
+            public static void loadLater(Update cx, Void none) { load(cx); }
+            @Exposed public static int loaded(Read cx) { return cx.get(ROWS, 0).orElse(0); }
             """);
 
     private final Stage stage = new Stage(JAR, new Topology(1, 5), Limits.DEFAULTS, 256 << 20, 1);
@@ -33,6 +36,22 @@ class SuspectedUpdatesTest {
 
         stage.runFor(2_000);
         assertThat(stage.update(door, "shop.load", "{}").outcome()).isEqualTo("1");
+    }
+
+    @Test
+    void soDoesAMessage() {
+        Machine leader = stage.cluster.awaitLeader(0);
+        byte[] nothing = leader.replica()
+                .tryToParse(Request.update("shop", "order", "{}".getBytes(UTF_8), null))
+                .argument();
+        int door = leaderDiesRunning(new Subject("shop", "load_later", nothing));
+
+        stage.update(door, "shop.order", "{}").result();
+        stage.runFor(200);
+        assertThat(stage.read(door, "shop.loaded", "{}").outcome()).isEqualTo("0");
+
+        stage.runFor(2_500);
+        assertThat(stage.read(door, "shop.loaded", "{}").outcome()).isEqualTo("1");
     }
 
     @Test
@@ -51,13 +70,17 @@ class SuspectedUpdatesTest {
     /** Returns a node that is still up. */
     private int leaderDiesRunningLoad() {
         Machine leader = stage.cluster.awaitLeader(0);
-        long fingerprint = new Subject(
-                        "shop",
-                        "load",
-                        leader.replica()
-                                .tryToParse(Request.update("shop", "load", "{}".getBytes(UTF_8), null))
-                                .argument())
-                .fingerprint(leader.replica().catalog());
+        return leaderDiesRunning(new Subject(
+                "shop",
+                "load",
+                leader.replica()
+                        .tryToParse(Request.update("shop", "load", "{}".getBytes(UTF_8), null))
+                        .argument()));
+    }
+
+    private int leaderDiesRunning(Subject call) {
+        Machine leader = stage.cluster.awaitLeader(0);
+        long fingerprint = call.fingerprint(leader.replica().catalog());
         var suspicion = new Suspicion(fingerprint, Suspicion.Stage.RUNNING);
         var body = new Encoder();
         suspicion.write(body);
