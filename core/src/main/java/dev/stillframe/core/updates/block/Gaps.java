@@ -3,7 +3,6 @@ package dev.stillframe.core.updates.block;
 import static java.util.Arrays.compareUnsigned;
 
 import dev.stillframe.core.group.ledger.Range;
-import dev.stillframe.core.group.state.Entry;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,13 +28,9 @@ final class Gaps {
         return new Range(from, to, range.limit(), range.backward());
     }
 
-    /** Notes that a scan passed no row before the first of these. */
-    void note(Range range, List<Entry> found) {
-        Gap gap = found.isEmpty()
-                ? new Gap(range.from(), range.to())
-                : range.backward()
-                        ? new Gap(Range.of(found.getFirst().key()).to(), range.to())
-                        : new Gap(range.from(), found.getFirst().key());
+    /** Notes the first key that a scan found. */
+    void note(Range range, byte[] first) {
+        Gap gap = range.backward() ? new Gap(Range.of(first).to(), range.to()) : new Gap(range.from(), first);
         gaps.removeIf(old -> compareUnsigned(gap.from(), old.from()) <= 0 && compareUnsigned(old.to(), gap.to()) <= 0);
         add(gap);
     }

@@ -173,8 +173,8 @@ public final class Transaction implements WritableRows {
         List<Entry> rows =
                 own.isEmpty() ? stored.subList(0, Math.min(stored.size(), range.limit())) : merge(stored, own, range);
         long storedBytes = Range.bytesOf(stored);
-        if (deletes > 0 && storedBytes <= maxBytes) {
-            gaps.note(range, rows);
+        if (deletes > 0 && !rows.isEmpty() && storedBytes <= maxBytes) {
+            gaps.note(range, rows.getFirst().key());
         }
         bytes += Math.max(storedBytes, Range.bytesOf(rows));
         rowsTouched += 1 + stored.size();

@@ -187,9 +187,9 @@ final class CallJob implements Job {
     /** An attempt's receipt stays with the shard that ran it, which may have come and gone since its sender chose one. */
     private @Nullable Receipt findAttemptInAnyShard(Cut cut) {
         for (Shelf shelf : cut.shelves()) {
-            Receipt receipt = shelf.keyed() ? null : cut.findReceipt(shelf.shard(), ticket.attempt());
-            if (receipt != null) {
-                return receipt;
+            Receipt found = shelf.keyed() ? null : cut.findReceipt(shelf.shard(), ticket.attempt());
+            if (found != null) {
+                return found;
             }
         }
         return null;

@@ -399,8 +399,8 @@ final class Trial implements Answers {
     }
 
     private Try begin(Cut cut, long frame) {
-        current = new Try(
-                frame, cut.timeAt(frame), Budget.of(node.limits()), cut.run().catalog());
+        Catalog catalog = cut.run().catalog();
+        current = new Try(frame, cut.timeAt(frame), Budget.of(node.limits()), catalog);
         rounds.beginTry();
         cut.wantSeal(frame);
         return current;
