@@ -8,6 +8,7 @@ import dev.stillframe.core.codec.UnsupportedTypeException;
 import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.sandbox.Balance;
 import dev.stillframe.core.sandbox.Entry;
+import dev.stillframe.core.sandbox.KeyedLookups;
 import dev.stillframe.core.sandbox.Link;
 import dev.stillframe.core.sandbox.Problems;
 import dev.stillframe.core.sandbox.Sandbox;
@@ -17,6 +18,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -161,7 +163,12 @@ final class ProgramLoader {
             String where = type.getName() + ", table " + name;
             try {
                 var tableType = new TableType(
-                        service, own.size(), table, codecs.keyOf(table.keyType()), codecs.of(table.valueType()));
+                        service,
+                        own.size(),
+                        table,
+                        codecs.keyOf(table.keyType()),
+                        codecs.of(table.valueType()),
+                        isOnlyFoundByShardKey(declaration, table));
                 own.add(tableType);
                 TableType earlier = tables.put(table, tableType);
                 if (earlier != null) {
@@ -176,6 +183,21 @@ final class ProgramLoader {
             }
         });
         return own;
+    }
+
+    /** Whether the code reads a table, and only ever by the shard key of the method that does. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isOnlyFoundByShardKey(Declaration declaration, Table<?, ?> table) {
+        List<Field> fields = Arrays.stream(declaration.type().getDeclaredFields())
+                .filter(field -> field.getType() == Table.class
+                        && Modifier.isStatic(field.getModifiers())
+                        && read(field) == table)
+                .toList();
+        List<KeyedLookups.Lookup> lookups = fields.size() == 1 ? sandbox.lookupsOf(fields.getFirst()) : List.of();
+        return !lookups.isEmpty()
+                && lookups.stream()
+                        .allMatch(lookup -> declaration.methods().stream()
+                                .anyMatch(method -> method.isKeyedAs(lookup, table.keyType())));
     }
 
     @SuppressWarnings("ReferenceEquality") // Two fields may hold one table.

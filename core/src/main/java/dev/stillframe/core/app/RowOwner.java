@@ -54,6 +54,17 @@ public final class RowOwner {
                 : null;
     }
 
+    /** As if the table were declared as sharded by its key. Null if its service has no shards. */
+    static @Nullable RowOwner byKey(TableType table) throws UnsupportedTypeException {
+        return table.service().isSharded()
+                ? new RowOwner(
+                        table,
+                        "",
+                        table.declared.keyType(),
+                        table.service().program().codecs())
+                : null;
+    }
+
     private static Class<?> typeOf(String field, Class<?> key) {
         List<RecordComponent> fields = fieldsOf(key);
         return fields.stream()

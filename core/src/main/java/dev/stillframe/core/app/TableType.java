@@ -15,8 +15,15 @@ public final class TableType {
     private final KeyCodec key;
     private final Codec value;
     private final @Nullable RowOwner owner;
+    private final @Nullable RowOwner finder;
 
-    TableType(ServiceType service, int index, Table<?, ?> declared, KeyCodec key, Codec value)
+    TableType(
+            ServiceType service,
+            int index,
+            Table<?, ?> declared,
+            KeyCodec key,
+            Codec value,
+            boolean onlyFoundByShardKey)
             throws UnsupportedTypeException {
         this.service = service;
         this.index = index;
@@ -25,6 +32,7 @@ public final class TableType {
         this.key = key;
         this.value = value;
         this.owner = RowOwner.of(this);
+        this.finder = onlyFoundByShardKey && !saysWhoseItsRowsAre() ? RowOwner.byKey(this) : null;
     }
 
     public String name() {
@@ -51,6 +59,19 @@ public final class TableType {
     /** Null unless it declares a shard key, in a sharded service. */
     public @Nullable RowOwner owner() {
         return owner;
+    }
+
+    /**
+     * Where its rows must lie: as it declares, or else by their keys if its code could find them nowhere else. Null if neither
+     * tells.
+     */
+    public @Nullable RowOwner place() {
+        return owner != null ? owner : finder;
+    }
+
+    /** Whether it declares nothing, and this version's code could never find the row with a key in this shard. */
+    public boolean isNeverFound(Object row, int shard, int shards) {
+        return finder != null && finder.shardOf(row, shards) != shard;
     }
 
     /** Whether it declares a shard key, or that it is each shard's own. */

@@ -55,6 +55,28 @@ final class Flow {
         return at;
     }
 
+    /** The call that takes the value which an instruction pushes. Every way through the later operands ends at the same one. */
+    static @Nullable MethodInsnNode callThatTakes(AbstractInsnNode push) {
+        Set<AbstractInsnNode> seen = new HashSet<>();
+        int above = 0;
+        for (AbstractInsnNode at = push.getNext(); at != null && above >= 0 && seen.add(at); at = at.getNext()) {
+            int opcode = at.getOpcode();
+            if (at instanceof MethodInsnNode call && Operands.of(call).size() > above) {
+                return call;
+            } else if (at instanceof JumpInsnNode jump && opcode == Opcodes.GOTO) {
+                at = jump.label;
+            } else if (at instanceof JumpInsnNode) {
+                above -= opcode >= Opcodes.IF_ICMPEQ && opcode <= Opcodes.IF_ACMPNE ? 2 : 1;
+            } else if (opcode >= 0) {
+                Integer growth = growth(at);
+                above = growth == null || (at instanceof InvokeDynamicInsnNode && above + growth < 1)
+                        ? -1
+                        : above + growth;
+            }
+        }
+        return null;
+    }
+
     /** By how many values an instruction raises the stack. */
     private static @Nullable Integer growth(AbstractInsnNode instruction) {
         int opcode = instruction.getOpcode();
@@ -69,8 +91,14 @@ final class Flow {
         if (opcode >= Opcodes.ACONST_NULL && opcode <= Opcodes.ALOAD) {
             return 1;
         }
-        if (opcode >= Opcodes.IADD && opcode <= Opcodes.DREM) {
+        if ((opcode >= Opcodes.IADD && opcode <= Opcodes.DREM)
+                || (opcode >= Opcodes.ISHL && opcode <= Opcodes.LXOR)
+                || (opcode >= Opcodes.LCMP && opcode <= Opcodes.DCMPG)
+                || (opcode >= Opcodes.IALOAD && opcode <= Opcodes.SALOAD)) {
             return -1;
+        }
+        if ((opcode >= Opcodes.INEG && opcode <= Opcodes.DNEG) || (opcode >= Opcodes.I2L && opcode <= Opcodes.I2S)) {
+            return 0;
         }
         if (opcode == Opcodes.DUP) {
             AbstractInsnNode made = instruction.getPrevious();
@@ -78,7 +106,7 @@ final class Flow {
         }
         return switch (opcode) {
             case Opcodes.NEW, Opcodes.GETSTATIC -> 1;
-            case Opcodes.GETFIELD, Opcodes.CHECKCAST, Opcodes.I2L, Opcodes.L2I -> 0;
+            case Opcodes.GETFIELD, Opcodes.CHECKCAST -> 0;
             default -> null;
         };
     }

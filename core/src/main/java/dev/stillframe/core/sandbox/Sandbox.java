@@ -3,6 +3,7 @@ package dev.stillframe.core.sandbox;
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Outcome;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class Sandbox {
     /** The records with constructors of their own, and whether each may alter its arguments. */
     private final Map<String, Boolean> constructing;
 
+    private final Map<String, List<KeyedLookups.Lookup>> lookups;
     private final long codeBytes;
     private final boolean usesNewerClasses;
 
@@ -45,9 +47,11 @@ public final class Sandbox {
             Classes reached,
             List<Link> links,
             Map<String, Boolean> constructing,
+            Map<String, List<KeyedLookups.Lookup>> lookups,
             boolean usesNewerClasses)
             throws ReflectiveOperationException {
         this.constructing = constructing;
+        this.lookups = lookups;
         this.codeBytes = loader.fileBytes() * LOADED_BYTES_PER_BYTE;
         this.usesNewerClasses = usesNewerClasses;
         this.loader = loader;
@@ -74,6 +78,7 @@ public final class Sandbox {
         Map<String, Boolean> constructing = reached.all().stream()
                 .filter(Records::hasOwnConstructor)
                 .collect(Collectors.toUnmodifiableMap(type -> Bytecode.javaName(type.name), Records::altersArguments));
+        Map<String, List<KeyedLookups.Lookup>> lookups = KeyedLookups.in(reached);
         var rewriter = new Rewriter(reached, problems);
         Map<String, byte[]> rewritten = rewriter.rewrite();
         if (problems.any()) {
@@ -85,6 +90,7 @@ public final class Sandbox {
                     reached,
                     rewriter.links(),
                     constructing,
+                    lookups,
                     files.entrySet().stream()
                             .anyMatch(file ->
                                     reached.get(file.getKey()) != null && NewerClasses.areNamedIn(file.getValue())));
@@ -118,6 +124,11 @@ public final class Sandbox {
     /** Whether one of the application's records may keep other values than it is given. */
     public boolean altersArguments(Class<?> record) {
         return constructing.getOrDefault(record.getName(), false);
+    }
+
+    /** All reads of the table in a static field, if each is a {@link KeyedLookups.Lookup}, or else none. */
+    public List<KeyedLookups.Lookup> lookupsOf(Field table) {
+        return lookups.getOrDefault(table.getDeclaringClass().getName() + "." + table.getName(), List.of());
     }
 
     /** An estimate of the memory that the classes take. */

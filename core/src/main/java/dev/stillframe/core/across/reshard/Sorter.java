@@ -125,7 +125,7 @@ final class Sorter {
     private int heirOf(Source source, byte[] row) throws Refusal {
         TableType table = source.table();
         Shard shard = source.shard();
-        RowOwner owner = table.owner();
+        RowOwner owner = table.place();
         if (owner == null) {
             throw new Refusal(Code.BAD_REQUEST, Obstacles.perShardRows(table));
         }

@@ -1,0 +1,37 @@
+# Bug 16: a merge stranded timers, and a split reordered them
+
+Found by an earlier tester (a model).
+
+## How it showed
+
+After a merge, timers for the shards that had gone never ran. After a split, a key's later timer ran before its earlier one.
+
+## Cause
+
+A timer kept the shard that its argument had picked when it was set.
+
+## Fix
+
+`Addressee` picks the shard when the timer is sent, and `DueTimers` keeps the order for each. A timer records its setter's shard
+key, and `TimerJob` takes it to that key's new shard.
+
+That left one case. A timer from an update with no shard key, or from before the upgrade, has no owner. A split could take the row
+with its id to another shard, where `cancel` returned false while the timer went on to run. `TimerCheck` now refuses to split a
+service that can call `cancel` while it has such a timer, also one that is set during the copy. It reads the timers on a worker, a
+page at a time, and replaces a search that held up to 20,000 on the replica's thread.
+
+## Test
+
+`TimerBacklogTest.dueTimersGoThroughSplitsAndMergesOfBothEndsInOrder` was seen to fail with `Addressee` keeping a merged shard,
+and the scenarios of the planted bugs "A resharding's timer runs in the old shard" and "A timer cannot be cancelled until it is
+sorted" with those. All three tests of `OwnerlessTimersTest` were seen to fail without the new refusal.
+
+## Scripts
+
+`merge-strands-timers` and `reshard-timer-order` pass, with the resharding done. They have no control. Until bug 6 was mended they
+could not be set up, since their tables declare nothing.
+
+## Cost
+
+A service that cancels timers is split only once its ownerless ones have run. The check goes by the running version, so one that
+begins to cancel only after a split must not rely on such timers' ids.

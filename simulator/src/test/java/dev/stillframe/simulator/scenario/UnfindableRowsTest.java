@@ -1,0 +1,67 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.updates.submit.Command;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A table declares nothing, but the way in which its code reads it shows where each row must be. */
+class UnfindableRowsTest {
+    private static final String SOURCE = """
+            @Application(name = "shop", services = Items.class) class Shop {}
+            record Batch(@ShardKey long first, int count) {}
+            record Query(@ShardKey long id, long other) {}
+            @Service(name = "items", shards = 4) class Items {
+                static final Table<Long, String> NAMES = Table.of("names", Long.class, String.class);
+                @Exposed public static void load(Update cx, Batch batch) {
+                    for (long id = batch.first(); id < batch.first() + batch.count(); id++) { cx.put(NAMES, id, id %% 2 == 0 ? "even" : "#" + id); }
+                }
+                @Exposed public static boolean has(Read cx, @ShardKey long id) { return cx.get(NAMES, id).isPresent(); }
+                @Exposed public static String name(Read cx, Query query) { return cx.get(NAMES, query.id()).orElse(""); }
+                %s
+            }
+            """;
+
+    @Test
+    void suchATableIsReshardedByItsKey() {
+        var stage = new Stage(TestJars.compile(SOURCE.formatted("")), 1);
+        IntStream.range(0, 20)
+                .forEach(id -> stage.update(0, "items.load", "{'first':" + id + ",'count':1}")
+                        .result());
+
+        stage.cluster.await(
+                "the split",
+                () -> stage.administer(0, 0, new Command.ReshardService("items", 8))
+                        .body()
+                        .get("stage")
+                        .asText()
+                        .equals("done"));
+
+        assertThat(IntStream.range(0, 20))
+                .allMatch(id -> stage.read(0, "items.has", id).result().asBoolean());
+    }
+
+    @Test
+    void aRowThatSomeCodeMayFindIsPutAsBefore() {
+        for (String finder : List.of(
+                "@Exposed public static int all(Read cx, int most) { return cx.scan(NAMES, null, null, most).size(); }",
+                "@Exposed public static boolean here(Read cx, long id) { return cx.get(NAMES, id).isPresent(); }",
+                "@Exposed public static boolean other(Read cx, Query query) { return cx.get(NAMES, query.other()).isPresent(); }",
+                "@Exposed public static boolean next(Read cx, @ShardKey long id) { id++; return cx.get(NAMES, id).isPresent(); }",
+                "@Exposed public static boolean beside(Read cx, Query query) { return has(cx, query.other()); }",
+                "@Exposed public static boolean passed(Read cx, long id) { return in(cx, NAMES, id); }"
+                        + " private static boolean in(Read cx, Table<Long, String> table, long id) { return cx.get(table, id).isPresent(); }")) {
+            var stage = new Stage(TestJars.compile(SOURCE.formatted(finder)), 1);
+
+            assertThat(stage.update(0, "items.load", "{'first':0,'count':100}").code())
+                    .as(finder)
+                    .isEqualTo("ok");
+            assertThat(stage.administer(0, 0, new Command.ReshardService("items", 8))
+                            .message())
+                    .contains("nothing says whose");
+        }
+    }
+}
