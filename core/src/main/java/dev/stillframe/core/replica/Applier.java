@@ -187,6 +187,10 @@ final class Applier {
 
     /** Appends the log's new entries to the ledger, as many as fit in a turn. */
     void catchUp() {
+        if (!raft.joined()) {
+            // The last blocks of a replay are applied after the last append, and no certificate may come for long.
+            ledger.dropExcess();
+        }
         // A leader that has begun to propose sends messages from that state, and waits for certificates instead.
         if (!raft.isLeader() || ledger.certified().header().term() != raft.term()) {
             ledger.releaseCertified();

@@ -62,7 +62,6 @@ public final class Ledger {
 
     /** If the window has passed the certified height, keeps only its header, with an empty state that nobody may serve. */
     public void releaseCertified() {
-        dropExcess();
         if (!released && hasPassedCertified()) {
             released = true;
             certified = AppliedBlock.base(certified.header(), Snapshot.EMPTY);
@@ -242,7 +241,8 @@ public final class Ledger {
         }
     }
 
-    private void dropExcess() {
+    /** Moves the window on if it has grown too large, whether or not that passes the certified height. */
+    public void dropExcess() {
         if (retainedBytes > 2 * windowBytes) {
             dropOldest(tip().height(), Long.MIN_VALUE);
         }
