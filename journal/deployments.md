@@ -26,6 +26,8 @@ that this one skips (`Evolution.mayRefuse`). It runs on a snapshot on the bulk w
 - A row that the running version cannot read either is no obstacle, or a bad deployment could never be mended.
 - A key holds an enum's place, not its name. So a table that a rollback removes leaves its constants behind (`LeftKeys`). Tables that
   `5b61dd7` left have no such note, so they return only in a jar that has run before.
+- Bytes that decode can still be misread, so a history of shapes [was built after all](bug-008-returning-table-zeroes.md). The
+  reading consults it, so it refuses only while such a row is there.
 
 ## Writes during the check
 
@@ -59,14 +61,10 @@ After a rollback, one login turned a `credit` of 500 into 0: the old code decode
 | Follow the objects that a run has read, by identity | Misses every record that is made anew |
 
 The last two cover each other (`UnknownFields`). A write costs one more search and a pass over the tags, and all else happens only
-once an unknown tag is met. Only a list has no place by which to merge. Position alone gives a replaced item its predecessor's
-fields, and a shared field alone does so in a list of recent logins, so both are asked for. With one of them, an update after a
-rollback is refused. It is not after a new jar, or a field that was removed on purpose would refuse updates for ever.
-
-A rename escapes both: it deletes one row and makes a record anew under another key. Handing the fields on would be a guess, since
-trimming a history looks the same. Refusing every update that deletes and inserts would make a rollback an outage. So after a
-rollback only a new record that is like the deleted one is refused (`DeletedRecords`). A change of subtype is not, because that is
-how old code moves a state on, and the new subtype's hidden fields were never stored.
+once an unknown tag is met. A list's item has no place by which to merge, and a rename deletes one row and makes a record anew under another key.
+We first paired such records by their fields, and both lost and misplaced values that way. Now nothing is guessed: after a
+rollback, an update that drops a hidden value and makes a record of its type is refused (`HiddenValues`). It is not after a new
+jar, or a field that was removed on purpose would refuse updates for ever. [Bug 10](bug-010-rollback-drops-field.md) has more.
 
 ## Code that no longer loads
 

@@ -57,12 +57,6 @@ final class StoredValue {
                 parts.values().stream().flatMapToInt(StoredValue::unknownTags));
     }
 
-    /** The known part of one of a record's fields, which is empty if it was left out. */
-    ByteBuffer fieldBytes(int tag) {
-        StoredValue field = parts.get(tag);
-        return ByteBuffer.wrap(field == null ? new byte[0] : field.toBytes(false));
-    }
-
     /** A map's keys, each as its bytes. */
     List<ByteBuffer> keys() {
         List<ByteBuffer> keys = new ArrayList<>();

@@ -6,12 +6,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +19,6 @@ import org.jspecify.annotations.Nullable;
  * wherever it is put or sent. One that was made anew takes those of the record whose place it takes.
  */
 public final class UnknownFields {
-    /**
-     * A value with the unknown fields that belong to it.
-     *
-     * @param doubtful the tags of those that it lacks, since their list's items could not be told apart
-     */
-    public record Restored(byte[] bytes, Set<Integer> doubtful) {}
-
     private record Read(Codec codec, Object value, byte[] bytes, boolean row) {}
 
     /** A part of a value, and its bytes. */
@@ -55,25 +48,40 @@ public final class UnknownFields {
     }
 
     /**
+     * A value with the unknown fields that belong to it.
+     *
      * @param bytes the value as its codec wrote it
      * @param replaced the stored value whose place it takes, if any
      */
-    public Restored restore(Codec codec, @Nullable Object value, byte[] bytes, byte @Nullable [] replaced) {
+    public byte[] restore(Codec codec, @Nullable Object value, byte[] bytes, byte @Nullable [] replaced) {
         for (; !met && scanned < reads.size(); scanned++) {
             met = holdsUnknown(reads.get(scanned).codec(), reads.get(scanned).bytes());
         }
         StoredValue before = replaced == null ? null : withUnknown(codec, replaced);
         if (value == null || (!met && before == null)) {
-            return new Restored(bytes, Set.of());
+            return bytes;
         }
+        indexReads();
+        var held = new Held(codec, value, StoredValue.of(codec, bytes));
+        restoreOwn(held);
+        inherit(held, before);
+        return held.stored().toBytes(true);
+    }
+
+    /** The classes of a value's records that are not as the run read them. A subtype counts for all its siblings. */
+    public Set<Class<?>> madeIn(Codec codec, @Nullable Object value, byte[] bytes) {
+        Set<Class<?>> made = new HashSet<>();
+        if (value != null) {
+            indexReads();
+            findMade(new Held(codec, value, StoredValue.of(codec, bytes)), made);
+        }
+        return made;
+    }
+
+    private void indexReads() {
         for (; indexed < reads.size(); indexed++) {
             index(reads.get(indexed));
         }
-        var held = new Held(codec, value, StoredValue.of(codec, bytes));
-        Set<Integer> doubtful = new TreeSet<>();
-        restoreOwn(held);
-        inherit(held, before, doubtful);
-        return new Restored(held.stored().toBytes(true), doubtful);
     }
 
     private void note(Codec codec, @Nullable Object value, byte[] bytes, boolean row) {
@@ -131,7 +139,7 @@ public final class UnknownFields {
     }
 
     /** Gives each record that was made anew what the one in its place had. */
-    private void inherit(Held held, @Nullable StoredValue replaced, Set<Integer> doubtful) {
+    private void inherit(Held held, @Nullable StoredValue replaced) {
         StoredValue stored = held.stored();
         StoredValue before = origins.getOrDefault(held.value(), replaced);
         before = before != null && before.record == stored.record ? before : null;
@@ -141,12 +149,12 @@ public final class UnknownFields {
             stored.unknown.putAll(before.unknown);
             sources = switch (held.codec()) {
                 case MapCodec _ -> byKey(before, stored);
-                case ListCodec _ -> byItem(before, stored, parts, doubtful);
+                case ListCodec _ -> byItem(before, stored, parts);
                 default -> before.parts;
             };
         }
         for (Map.Entry<Integer, Held> part : parts.entrySet()) {
-            inherit(part.getValue(), sources.get(part.getKey()), doubtful);
+            inherit(part.getValue(), sources.get(part.getKey()));
         }
     }
 
@@ -160,18 +168,25 @@ public final class UnknownFields {
         return sources;
     }
 
-    private Map<Integer, StoredValue> byItem(
-            StoredValue before, StoredValue after, Map<Integer, Held> items, Set<Integer> doubtful) {
-        Map<Integer, StoredValue> sources = new HashMap<>();
-        if (before.unknownTags().findAny().isPresent()) {
-            var pairs = new ItemPairs(List.copyOf(before.parts.values()), List.copyOf(after.parts.values()), place -> {
-                Held item = items.get(place);
-                return item == null || origins.containsKey(item.value());
-            });
-            items.keySet().forEach(place -> sources.computeIfAbsent(place, pairs::sourceOf));
-            pairs.doubtful().forEach(item -> item.unknownTags().forEach(doubtful::add));
+    private Map<Integer, StoredValue> byItem(StoredValue before, StoredValue after, Map<Integer, Held> items) {
+        if (before.unknownTags().findAny().isEmpty()) {
+            return Map.of();
         }
-        return sources;
+        return ItemPairs.of(List.copyOf(before.parts.values()), List.copyOf(after.parts.values()), place -> {
+            Held item = items.get(place);
+            return item == null || origins.containsKey(item.value());
+        });
+    }
+
+    private void findMade(Held held, Set<Class<?>> made) {
+        RecordCodec record = held.stored().record;
+        if (record != null && !origins.containsKey(held.value())) {
+            made.add(record.type);
+            if (held.codec() instanceof SealedCodec sealed) {
+                sealed.parts().forEach(variant -> made.add(variant.type));
+            }
+        }
+        partsOf(held).values().forEach(part -> findMade(part, made));
     }
 
     private static Map<Integer, StoredValue> valuesOf(StoredValue map) {

@@ -950,7 +950,7 @@ class ScriptedBugsTest {
                     new PlantedBug(
                             "A row is rewritten without its unknown fields",
                             "updates/block/UpdateRun.java",
-                            "kept.replacedAt(row, transaction)",
+                            "kept.replacedAt(type, row)",
                             "null"),
                     "EvolvingTypesTest",
                     "aFieldOutlivesARollbackAndAnUpdate"),

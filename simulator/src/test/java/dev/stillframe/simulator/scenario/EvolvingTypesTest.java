@@ -58,6 +58,7 @@ class EvolvingTypesTest {
                         case "send" -> cx.send(Back::save, next);
                         case "unlike" -> cx.put(USERS, 2, new User(7, List.of() /*2 , 0 2*/));
                         case "part" -> cx.put(USERS, 2, new User(1, old.lines() /*2 , 0 2*/));
+                        case "delete" -> {}
                         case "back" -> cx.put(USERS, 1, next);
                         case "whole" -> { cx.put(USERS, 1, old); cx.put(USERS, 2, next); }
                         default -> cx.put(USERS, 2, next);
@@ -105,7 +106,7 @@ class EvolvingTypesTest {
         stage.update(0, "back.save", RICH).result();
         stage.cluster.deploy(FIRST, 1);
         String other = "{'logins':1,'lines':[{'sku':'b'}]}";
-        assertThat(stage.update(0, "back.save", other).message()).contains("which item has become which");
+        assertThat(stage.update(0, "back.save", other).message()).contains("fields of a version that was rolled back");
         stage.cluster.deploy(STRICTER, 1);
         stage.update(0, "back.save", other).result();
     }
@@ -116,8 +117,9 @@ class EvolvingTypesTest {
         stage.update(0, "back.save", RICH).result();
         stage.cluster.deploy(FIRST, 1);
         assertThat(stage.update(0, "back.remake", "'move'").code()).isEqualTo("service_error");
-        assertThat(stage.update(0, "back.remake", "'send'").message()).contains("deletes a row");
-        assertThat(stage.update(0, "back.remake", "'part'").message()).contains("deletes a row");
+        assertThat(stage.update(0, "back.remake", "'send'").message()).contains("rolled back");
+        assertThat(stage.update(0, "back.remake", "'part'").message()).contains("rolled back");
+        assertThat(stage.update(0, "back.remake", "'unlike'").message()).contains("rolled back");
         stage.update(0, "back.remake", "'whole'").result();
         stage.update(0, "back.remake", "'copy'").result();
         stage.update(0, "back.remake", "'back'").result();
@@ -129,11 +131,11 @@ class EvolvingTypesTest {
     }
 
     @Test
-    void butARowCanGiveWayToAnUnlikeOne() {
+    void butARowCanBeDeleted() {
         stage.cluster.deploy(SECOND, 1);
         stage.update(0, "back.save", RICH).result();
         stage.cluster.deploy(FIRST, 1);
-        stage.update(0, "back.remake", "'unlike'").result();
+        stage.update(0, "back.remake", "'delete'").result();
         stage.awaitOutcome(0, "back.user", "{}", "null");
     }
 

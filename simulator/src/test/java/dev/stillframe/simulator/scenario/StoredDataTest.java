@@ -3,6 +3,9 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.call.Failure;
 import org.junit.jupiter.api.Test;
 
@@ -53,11 +56,13 @@ class StoredDataTest {
     void aRowThatIsUnreadableAlreadyKeepsOutNoFix() {
         String fickle = "record User(int id, Tier tier) { User { if (id == 3) throw new Rejected(\"no\"); id++; } }";
         String spoil = "@Exposed public static void spoil(Update cx) { put(cx, new User(2, null)); }";
-        stage.cluster.deploy(shop(fickle + spoil + "enum Tier { GOLD }"), 1);
-        stage.update(0, "users-0.spoil", "{}").result();
+        // Only under cluster version 2 can such a row be stored.
+        var old = new Topology(0, Version.FIRST, 2, 3, 3, new Topology(2, 3).seats());
+        var spoilt = new Stage(shop(fickle + spoil + "enum Tier { GOLD }"), old, Limits.DEFAULTS, 256 << 20, 1);
+        spoilt.update(0, "users-0.spoil", "{}").result();
 
-        stage.cluster.deploy(shop(fickle.replace("id++;", "") + "enum Tier { GOLD }"), 1);
-        stage.assertUnharmed();
+        spoilt.cluster.deploy(shop(fickle.replace("id++;", "") + "enum Tier { GOLD }"), 1);
+        spoilt.assertUnharmed();
     }
 
     @Test

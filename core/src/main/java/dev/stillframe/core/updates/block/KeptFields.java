@@ -4,8 +4,7 @@ import dev.stillframe.api.Outcome;
 import dev.stillframe.api.Row;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.codec.Codec;
-import dev.stillframe.core.codec.DeletedRecords;
-import dev.stillframe.core.codec.DeletedRecords.Encoded;
+import dev.stillframe.core.codec.HiddenValues;
 import dev.stillframe.core.codec.UnknownFields;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Release;
@@ -13,40 +12,47 @@ import dev.stillframe.core.group.catalog.RolledBackFields;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Result;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps, in all that one run of an update stores or sends, the fields that only other versions of its application know. */
 final class KeptFields {
     private final UnknownFields unknown = new UnknownFields();
 
-    /** The types of the rows that the run has deleted and not put back, by their keys. */
-    private final Map<byte[], Codec> deleted = new TreeMap<>(Arrays::compareUnsigned);
+    private final HiddenValues hidden = new HiddenValues();
 
-    /** What the run has sent, or put where no row was. */
-    private final List<Encoded> placed = new ArrayList<>();
+    /** The classes of the records that the run has made, and stored or sent. */
+    private final Set<Class<?>> made = new HashSet<>();
 
+    /** The keys of the rows that the run has deleted and not put back. */
+    private final Set<byte[]> deleted = new TreeSet<>(Arrays::compareUnsigned);
+
+    private final Transaction transaction;
     private final Rows state;
     private final Release release;
 
     /** Under cluster version 2 they are dropped, since replicas of 0.2.0 reproduce the block. */
     private final boolean keeping;
 
-    KeptFields(Task task, Rows state, boolean keeping) {
+    /** Whether a rollback has hidden fields, none of which may be lost. */
+    private final boolean guarding;
+
+    KeptFields(Task task, Transaction transaction, boolean keeping) {
         Invocation call = task.invocation();
-        this.state = state;
+        this.transaction = transaction;
+        this.state = transaction.base();
         this.release = call.shard().placement().release();
         this.keeping = keeping;
+        this.guarding = keeping && RolledBackFields.exist(state, release);
         if (task.letter() != null) {
-            unknown.noteMessage(
-                    call.method().argument(), call.argument(), task.letter().argument());
+            noteLetter(call.method().argument(), call.argument(), task.letter().argument());
             if (task.outcome() instanceof Outcome.Done<?> done
                     && task.letter().reply() instanceof Result.Value(byte[] reply)) {
-                unknown.noteMessage(call.method().reply(), done.value(), reply);
+                noteLetter(call.method().reply(), done.value(), reply);
             }
         }
     }
@@ -55,31 +61,26 @@ final class KeptFields {
         return keeping && UnknownFields.canBeIn(codec);
     }
 
+    /** Before the transaction deletes it. */
     void noteDelete(TableType table, byte[] key) {
-        if (appliesTo(table.value())) {
-            deleted.put(key, table.value());
+        if (guarding && appliesTo(table.value())) {
+            hidden.take(table.value(), transaction.peek(key));
+            deleted.add(key);
         }
     }
 
-    /** The row whose place a put takes. Deleting it first erases only the fields that were removed on purpose. */
-    byte @Nullable [] replacedAt(byte[] key, Transaction transaction) {
-        boolean putBack = deleted.remove(key) != null;
-        return putBack && RolledBackFields.exist(state, release) ? state.get(key) : transaction.peek(key);
+    /** The row whose place a put is about to take. Deleting it first erases only the fields that were removed on purpose. */
+    byte @Nullable [] replacedAt(TableType table, byte[] key) {
+        byte[] row = transaction.peek(key);
+        if (guarding) {
+            hidden.take(table.value(), row);
+        }
+        return deleted.remove(key) ? state.get(key) : row;
     }
 
-    /** Whether the run may have moved a row without a field that a rollback has hidden. */
-    boolean mayHaveMovedWithout() {
-        if (deleted.isEmpty() || placed.isEmpty() || !RolledBackFields.exist(state, release)) {
-            return false;
-        }
-        List<Encoded> rows = new ArrayList<>();
-        deleted.forEach((key, codec) -> {
-            byte[] bytes = state.get(key);
-            if (bytes != null) {
-                rows.add(new Encoded(codec, bytes));
-            }
-        });
-        return RolledBackFields.includeAny(state, release, DeletedRecords.doubtful(rows, placed));
+    /** Whether the run may have made a record anew without a field that a rollback has hidden. */
+    boolean mayHaveLostOne() {
+        return !made.isEmpty() && RolledBackFields.includeAny(state, release, hidden.goneFrom(made));
     }
 
     @Nullable
@@ -103,17 +104,23 @@ final class KeptFields {
         return value;
     }
 
-    /** The bytes to store in the place of a row, if any. Null if they might lack a field that a rollback has hidden. */
-    byte @Nullable [] restore(Codec codec, @Nullable Object value, byte[] bytes, byte @Nullable [] replaced) {
+    /** The bytes to send, or to store in the place of a row, if any. */
+    byte[] restore(Codec codec, @Nullable Object value, byte[] bytes, byte @Nullable [] replaced) {
         if (!appliesTo(codec)) {
             return bytes;
         }
-        UnknownFields.Restored restored = unknown.restore(codec, value, bytes, replaced);
-        if (replaced == null) {
-            placed.add(new Encoded(codec, restored.bytes()));
+        byte[] whole = unknown.restore(codec, value, bytes, replaced);
+        if (guarding) {
+            hidden.leave(codec, whole);
+            made.addAll(unknown.madeIn(codec, value, bytes));
         }
-        return !restored.doubtful().isEmpty() && RolledBackFields.includeAny(state, release, restored.doubtful())
-                ? null
-                : restored.bytes();
+        return whole;
+    }
+
+    private void noteLetter(Codec codec, @Nullable Object value, byte[] bytes) {
+        unknown.noteMessage(codec, value, bytes);
+        if (guarding) {
+            hidden.receive(codec, bytes);
+        }
     }
 }

@@ -13,6 +13,7 @@ import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.message.TimerSorting;
 import dev.stillframe.core.app.Allowance;
+import dev.stillframe.core.app.ReadBack;
 import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.TableType;
@@ -22,6 +23,7 @@ import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.UnknownNameException;
 import dev.stillframe.core.group.catalog.Shard;
@@ -45,6 +47,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Update} of one run of an update. It changes only its {@link Transaction}. */
@@ -55,6 +58,7 @@ final class UpdateRun extends Run implements Update {
     private final Task task;
     private final Transaction transaction;
     private final KeptFields kept;
+    private final ReadBack readBack;
     private final Answers answers;
     private final long time;
     private final Topology topology;
@@ -78,7 +82,8 @@ final class UpdateRun extends Run implements Update {
         this.task = task;
         this.transaction = transaction;
         transaction.keyedBy(task.shardKeyHash());
-        this.kept = new KeptFields(task, transaction.base(), regime.version() >= Version.THIRD);
+        this.kept = new KeptFields(task, transaction, regime.version() >= Version.THIRD);
+        this.readBack = new ReadBack(shard.program(), Budget.of(limits).allowance());
         this.answers = answers;
         this.time = time;
         this.topology = settings.topology();
@@ -99,8 +104,11 @@ final class UpdateRun extends Run implements Update {
             Object value = method.run(this, task.invocation().argument(), task.outcome(), allowance);
             if (value != ServiceMethod.HALTED) {
                 result = new Result.Value(shard.program().metered(allowance, () -> encodeResult(value)));
-                if (refusal == null && kept.mayHaveMovedWithout()) {
-                    refuseLoss("deletes a row that has", "it makes a like record without them");
+                if (refusal == null && kept.mayHaveLostOne()) {
+                    refusal = new Failure(
+                            Code.SERVICE_ERROR,
+                            path() + " drops a record that has fields of a version that was rolled back,"
+                                    + " and makes one of its type that might need them; deploy that version again, or a new jar, which gives those fields up");
                 }
             }
         } catch (Throwable e) {
@@ -142,7 +150,9 @@ final class UpdateRun extends Run implements Update {
             throw new IllegalArgumentException(foreign);
         }
         Objects.requireNonNull(value, "a row's value is null: use delete");
-        byte[] replaced = kept.appliesTo(type.value()) ? kept.replacedAt(row, transaction) : null;
+        requireReadable(
+                type.key().asValue(), () -> type.key().read(new Decoder(row, Long.BYTES, row.length - Long.BYTES)));
+        byte[] replaced = kept.appliesTo(type.value()) ? kept.replacedAt(type, row) : null;
         transaction.put(row, encodeWhole(type.value(), value, replaced));
         haltIfRefused();
     }
@@ -185,6 +195,11 @@ final class UpdateRun extends Run implements Update {
         if (back.service() != shard.service()) {
             throw new IllegalArgumentException("a callback must be a method of the sender, "
                     + shard.service().name());
+        }
+        // Replicas of 0.2.0 send it, and under cluster version 2 they reproduce the block.
+        if (regime.version() >= Version.THIRD && !back.takesResultOf(target)) {
+            throw new IllegalArgumentException(back + " could not read what " + target
+                    + " returns: declare the handler's result and the callback's Outcome with the same type");
         }
         post(
                 Callees.byKey(shard, target, argument),
@@ -315,7 +330,8 @@ final class UpdateRun extends Run implements Update {
     }
 
     private byte[] encodeResult(@Nullable Object value) {
-        byte[] bytes = task.forClient() ? encode(method.result(), value) : encodeWhole(method.result(), value, null);
+        boolean sent = task.letter() != null && task.letter().callback() != null;
+        byte[] bytes = sent ? encodeWhole(method.result(), value, null) : encode(method.result(), value);
         if (!task.forClient() || refusal != null) {
             return bytes;
         }
@@ -330,19 +346,16 @@ final class UpdateRun extends Run implements Update {
     /** With the fields that only other versions know. */
     private byte[] encodeWhole(Codec codec, @Nullable Object value, byte @Nullable [] replaced) {
         byte[] known = encode(codec, value);
-        byte[] whole = refusal != null ? known : kept.restore(codec, value, known, replaced);
-        if (whole == null) {
-            refuseLoss("rewrites a list whose items have", "it is not clear which item has become which");
-            return known;
-        }
-        return withinLimit(whole);
+        requireReadable(codec, () -> codec.fromBytes(known));
+        return refusal != null ? known : withinLimit(kept.restore(codec, value, known, replaced));
     }
 
-    private void refuseLoss(String deed, String doubt) {
-        refusal = new Failure(
-                Code.SERVICE_ERROR,
-                path() + " " + deed + " fields of a version that was rolled back, and " + doubt
-                        + "; deploy that version again, or a new jar, which gives those fields up");
+    /** Under cluster version 2 anything passes, since replicas of 0.2.0 reproduce the block. */
+    private void requireReadable(Codec codec, Supplier<@Nullable Object> reading) {
+        String reason = refusal != null || regime.version() < Version.THIRD ? null : readBack.whyNot(codec, reading);
+        if (reason != null) {
+            refusal = new Failure(Code.SERVICE_ERROR, path() + " stores or sends what could never be read: " + reason);
+        }
     }
 
     private byte[] encode(Codec codec, @Nullable Object value) {

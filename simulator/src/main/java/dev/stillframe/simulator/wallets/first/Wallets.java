@@ -33,13 +33,25 @@ public final class Wallets {
 
     private Wallets() {}
 
-    /** Makes each record anew, or moves it as it is. */
+    /** Makes each record that has a place anew, and moves the others as they are. */
     @Exposed
     public static void login(Update cx, @ShardKey int id) {
+        rewrite(cx, id, false);
+    }
+
+    /** Also changes a list's item, which cannot be told from a new one. So it is refused if the item has an amount. */
+    @Exposed
+    public static void swipe(Update cx, @ShardKey int id) {
+        rewrite(cx, id, true);
+    }
+
+    private static void rewrite(Update cx, int id, boolean swiping) {
         Table<Integer, Wallet> table = cx.get(ODD, id).isPresent() ? ODD : EVEN;
         cx.get(table, id).ifPresent(old -> {
             List<Card> cards = new ArrayList<>(old.cards().reversed());
-            cards.set(1, used(cards.get(1)));
+            if (swiping) {
+                cards.set(1, used(cards.get(1)));
+            }
             cx.put(table, id, new Wallet(old.logins() + 1, used(old.main()), cards, Map.of("spare", new Card(9, 0))));
             cx.put(
                     table.name().equals("odd") ? EVEN : ODD,

@@ -1,0 +1,96 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.runtime.metrics.Counter;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** After a rollback, a hidden field stays with its record, or else the update is refused. Nothing is guessed. */
+class HiddenFieldsTest {
+    private static final String SOURCE = """
+            sealed interface Item {}
+            record Line(int number, String sku, String size /*2 , int prepaid 2*/) implements Item {}
+            record Sold(String sku /*2 , int prepaid 2*/) implements Item {}
+            record Board(List<List<Item>> columns) {}
+            @Application(name = "shop", services = Shop.class) @Service(name = "shop") class Shop {
+                static final Table<Integer, Board> BOARDS = Table.of("boards", Integer.class, Board.class);
+                static final Table<Integer, Line> LINES = Table.of("lines", Integer.class, Line.class);
+                static final Table<Integer, Item> ITEMS = Table.of("items", Integer.class, Item.class);
+                record Lines(List<Line> all) {}
+                static final Table<Integer, Lines> LISTS = Table.of("lists", Integer.class, Lines.class);
+                static Line line(int number, String sku, String size, int prepaid) { return new Line(number, sku, size /*2 , prepaid 2*/); }
+                @Exposed public static void fill(Update cx) {
+                    List<Line> all = List.of(line(1, "shirt", "M", 10), line(2, "shirt", "L", 500), line(2, "hat", "L", 30));
+                    cx.put(LISTS, 1, new Lines(all));
+                    cx.put(LISTS, 2, new Lines(List.of(line(1, "tv", "", 900), line(2, "lamp", "", 40))));
+                    cx.put(LINES, 1, line(7, "pen", "", 2));
+                    cx.put(ITEMS, 1, line(8, "ink", "", 3));
+                    cx.put(BOARDS, 1, new Board(List.of(List.of(all.get(0)), List.of(all.get(1)))));
+                }
+                @Exposed public static void run(Update cx, String what) {
+                    List<Line> all = cx.get(LISTS, 1).orElseThrow().all();
+                    List<List<Item>> columns = cx.get(BOARDS, 1).orElseThrow().columns();
+                    switch (what) {
+                        case "renumber" -> cx.put(LISTS, 2, new Lines(List.of(line(1, "lamp", "", 0), line(2, "mug", "", 0))));
+                        case "move" -> cx.put(LISTS, 1, new Lines(List.of(all.get(0), all.get(2), line(1, "shirt", "L", 0))));
+                        case "archive" -> {
+                            cx.delete(LINES, 1);
+                            cx.put(LISTS, 1, new Lines(List.of(all.get(0), all.get(1), all.get(2), line(7, "pen", "old", 0))));
+                        }
+                        case "rename" -> { cx.delete(LINES, 1); cx.put(LINES, 2, line(9, "quill", "S", 0)); }
+                        case "sell" -> cx.put(ITEMS, 1, new Sold("ink" /*2 , 0 2*/));
+                        case "send" -> { cx.send(Shop::remake, cx.get(LINES, 1).orElseThrow()); cx.delete(LINES, 1); }
+                        default -> cx.put(BOARDS, 1, new Board(List.of(
+                                List.of(columns.get(0).get(0), line(3, "cap", "S", 0)), columns.get(1))));
+                    }
+                }
+                public static void remake(Update cx, Line old) { cx.put(LINES, 2, line(old.number() + 1, old.sku(), "", 0)); }
+                @Exposed public static Board board(Read cx) { return cx.get(BOARDS, 1).orElseThrow(); }
+            }
+            """;
+
+    private static final byte[] FIRST = TestJars.compile(SOURCE);
+    private static final byte[] SECOND =
+            TestJars.compile(SOURCE.replace("/*2", "").replace("2*/", ""));
+
+    private final Stage stage = new Stage(FIRST, 1);
+
+    @BeforeEach
+    void rollBack() {
+        stage.cluster.deploy(SECOND, 1);
+        stage.update(0, "shop.fill", "{}").result();
+        stage.cluster.deploy(FIRST, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"renumber", "move", "archive", "rename", "sell"})
+    void aRecordThatMayBeAnOldOneRemadeIsRefused(String what) {
+        Stage.Reply reply = stage.update(0, "shop.run", "'" + what + "'");
+
+        assertThat(reply.code()).isEqualTo("service_error");
+        assertThat(reply.message()).contains("fields of a version that was rolled back");
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void aMessageThatWouldLoseOneIsKept() {
+        stage.update(0, "shop.run", "'send'").result();
+        stage.runFor(500);
+
+        assertThat(stage.count(Counter.MESSAGES_FAILED)).isOne();
+    }
+
+    @Test
+    void aListInsideAListCanGrow() {
+        stage.update(0, "shop.run", "'add'").result();
+        stage.cluster.deploy(SECOND, 1);
+        stage.runFor(100);
+
+        assertThat(stage.read(0, "shop.board", "{}").result().findValuesAsText("prepaid"))
+                .containsExactly("10", "0", "500");
+    }
+}
