@@ -143,7 +143,7 @@ public final class Program {
 
     /** Whether this version's constructors may make other values of stored bytes than another version's do. */
     public boolean mayAlter(Codec reader) {
-        return Evolution.holdsRecord(reader, sandbox::altersArguments);
+        return Evolution.holdsRecord(reader, sandbox::altersArguments) || evolution.givesBytesToAConstructor(reader);
     }
 
     boolean mayRefuse(Codec reader, Codec other) {

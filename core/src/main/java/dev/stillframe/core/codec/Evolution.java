@@ -101,6 +101,11 @@ public final class Evolution {
                 .collect(Collectors.toSet());
     }
 
+    /** Whether a constructor can get at a {@code byte[]}, which it could change in place. */
+    public boolean givesBytesToAConstructor(Codec root) {
+        return holds(root, codec -> runsConstructor(codec) && holds(codec, BytesCodec.class::isInstance));
+    }
+
     /** Whether a value can have, at any depth, a record of a class that passes a test. */
     public static boolean holdsRecord(Codec root, Predicate<Class<?>> test) {
         return holds(root, codec -> codec instanceof RecordCodec && test.test(codec.type));

@@ -155,6 +155,18 @@ class FollowedPastTest {
     }
 
     @Test
+    void p9AConstructorThatCanReachBytesEndsACopy() {
+        String fields = "int cents, java.util.List<byte[]> codes";
+        cluster.deploy(withPrice(fields, "id, java.util.List.of()"), 1);
+        takeToken();
+
+        cluster.deploy(
+                withPrice(fields, "Price { for (byte[] code : codes) code[0] = 0; }", "id, java.util.List.of()"), 1);
+
+        assertThat(changes(0).code()).isEqualTo("bad_token");
+    }
+
+    @Test
     void p9AFollowerMayBeAwayForMinutesWhileAnotherServiceWritesHeavily() {
         for (int round = 0; round < 6; round++) {
             write(10 * round, 10 * round + 10);
