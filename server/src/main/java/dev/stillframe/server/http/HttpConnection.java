@@ -98,6 +98,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void begin(HttpRequest head) {
+        quietSeconds = 0;
         var exchange = new Exchange(head);
         reading = exchange;
         exchanges.add(exchange);

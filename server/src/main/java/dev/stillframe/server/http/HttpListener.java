@@ -53,11 +53,30 @@ public final class HttpListener {
         }
         var seat = new Seat();
         var _ = connection.closeFuture().addListener(_ -> giveBack(seat.number));
-        boolean full = others >= budget.connections();
-        HttpServer first = full
-                ? Collections.max(servers, Comparator.comparingInt(HttpServer::connectionCount))
-                : servers.get(seat.number % servers.size());
-        first.accept(connection, seat, full);
+        if (others >= budget.connections()) {
+            replaceLongestIdle(connection, seat);
+        } else {
+            servers.get(seat.number % servers.size()).accept(connection, seat, true);
+        }
+    }
+
+    /** Only a server's own thread knows whether its quietest connection is still idle, so it may pass the task on. */
+    private void replaceLongestIdle(Channel connection, Seat seat) {
+        HttpServer server = quietestServer();
+        server.transport().loop().execute(() -> {
+            server.findQuietest();
+            if (quietestServer().longestQuietSeconds() > server.longestQuietSeconds()) {
+                replaceLongestIdle(connection, seat);
+            } else {
+                server.accept(connection, seat, server.closeQuietest());
+            }
+        });
+    }
+
+    private HttpServer quietestServer() {
+        return Collections.max(
+                servers,
+                Comparator.comparingInt(HttpServer::longestQuietSeconds).thenComparingInt(HttpServer::connectionCount));
     }
 
     private synchronized int take() {

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -37,6 +38,7 @@ public final class HttpServer {
     private final AtomicLong movedCount = new AtomicLong();
     private final AtomicLong shedCount = new AtomicLong();
     private volatile int connectionCount;
+    private volatile int longestQuietSeconds;
     private boolean shedding;
     private boolean draining;
     private long requestCount;
@@ -85,6 +87,7 @@ public final class HttpServer {
                 .filter(connection -> connection.quietSeconds() == 0)
                 .count();
         List.copyOf(connections).forEach(HttpConnection::sweep);
+        findQuietest();
     }
 
     /** Closes each connection after its next reply. */
@@ -133,10 +136,10 @@ public final class HttpServer {
         return budget;
     }
 
-    /** Takes a new connection, if need be in place of an idle one. Any thread may call this. */
-    void accept(Channel channel, HttpListener.Seat seat, boolean full) {
+    /** Takes a new connection, and closes it again unless there is room. Any thread may call this. */
+    void accept(Channel channel, HttpListener.Seat seat, boolean room) {
         transport.adopt(channel, _ -> {
-            if (full && !closeQuietest()) {
+            if (!room) {
                 var _ = channel.close();
                 return;
             }
@@ -159,11 +162,22 @@ public final class HttpServer {
         });
     }
 
-    private boolean closeQuietest() {
-        shedCount.incrementAndGet();
+    /** Any thread may ask: for how long its quietest connection had been idle when it last looked. */
+    int longestQuietSeconds() {
+        return longestQuietSeconds;
+    }
+
+    Optional<HttpConnection> findQuietest() {
         var quietest = connections.stream()
                 .filter(connection -> !connection.owesReplies())
                 .max(Comparator.comparingInt(HttpConnection::quietSeconds));
+        longestQuietSeconds = quietest.map(HttpConnection::quietSeconds).orElse(0);
+        return quietest;
+    }
+
+    boolean closeQuietest() {
+        shedCount.incrementAndGet();
+        Optional<HttpConnection> quietest = findQuietest();
         quietest.ifPresent(HttpConnection::close);
         return quietest.isPresent();
     }

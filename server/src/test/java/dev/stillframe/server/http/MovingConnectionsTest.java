@@ -108,6 +108,41 @@ class MovingConnectionsTest {
         assertThat(listener.gauges()).containsEntry("http_connections_shed", 3L);
     }
 
+    @Test
+    void aFullNodeClosesTheLongestIdleConnectionsThoughAnotherServerHasMore() {
+        List<Client> all = Stream.generate(Client::new).limit(6).toList();
+        all.forEach(Client::ask);
+        servers.forEach(HttpServer::sweep);
+        inUse = 1;
+        List<Client> idle = all.subList(1, 3);
+        List<Client> busy =
+                all.stream().filter(client -> !idle.contains(client)).toList();
+        busy.forEach(Client::ask);
+        until(() -> servers.getFirst().connectionCount() == 4);
+        servers.forEach(HttpServer::sweep);
+
+        Stream.generate(Client::new).limit(2).forEach(Client::ask);
+
+        until(() -> all.stream().filter(client -> !client.channel.isOpen()).count() == 2);
+        assertThat(busy).allMatch(client -> client.channel.isOpen());
+    }
+
+    @Test
+    void aConnectionIsNotIdleOnceARequestHasBegun() {
+        var client = new Client();
+        client.ask();
+        for (int second = 0; second < 600; second++) {
+            servers.forEach(HttpServer::sweep);
+        }
+        client.sendRequest();
+        until(() -> !owed.isEmpty());
+
+        servers.forEach(HttpServer::sweep);
+
+        until(() -> client.received.indexOf("<1 at") >= 0 || !client.channel.isOpen());
+        assertThat(client.received).contains("<1 at");
+    }
+
     private void turn() {
         int late = owed.size();
         servers.forEach(server -> server.transport().loop().runNow());
