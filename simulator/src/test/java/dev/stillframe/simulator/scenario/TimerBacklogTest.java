@@ -185,6 +185,15 @@ class TimerBacklogTest {
                 .isEqualTo("bad_request");
     }
 
+    /** Otherwise a walk would never catch up with an application that sets a timer in each block. */
+    @Test
+    void aPageThatReachesTheLastTimerEndsTheWalk() {
+        set(1, 3, HOUR_MS, false);
+
+        assertThat(pages(Triage.Verb.LIST_TIMERS, new TimerQuery("", "", "", 0, Timer.Place.FIRST)))
+                .containsExactlyInAnyOrder(3, 0, 0, 0);
+    }
+
     private int sum(Triage.Verb verb, TimerQuery query) {
         return pages(verb, query).stream().mapToInt(Integer::intValue).sum();
     }

@@ -84,13 +84,15 @@ public record TimerQuery(String from, String to, String method, long id, Timer.P
                 : shards.stream()
                         .flatMap(shard -> Stream.ofNullable(Timer.find(state, shard, id)))
                         .toList();
+        Timer.Place next =
+                id != 0 || seen.isEmpty() ? null : seen.getLast().place().next();
         return new Page(
                 seen.stream()
                         .filter(timer -> to.isEmpty() || to.equals(addresseeOf(catalog, timer)))
                         .filter(timer ->
                                 method.isEmpty() || method.equals(timer.letter().method()))
                         .toList(),
-                id != 0 || seen.isEmpty() ? null : seen.getLast().place().next());
+                next == null || Timer.first(state, shards, next, 1).isEmpty() ? null : next);
     }
 
     /** A service, since its shard is settled only when the timer is due. */

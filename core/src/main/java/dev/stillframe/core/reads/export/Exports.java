@@ -11,14 +11,19 @@ import dev.stillframe.core.runtime.frame.Tokens;
 import dev.stillframe.core.runtime.frame.Verdict;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes clients' requests for a table's rows or changes, and chooses their frames. */
 public final class Exports {
+    /** For each table, so that requests which wait for a silent group leave room for the tables of other groups. */
     private static final int MOST_OPEN = 16;
+
+    private static final int MOST_TABLES = 64;
     private static final long DEADLINE_MICROS = 5_000_000;
 
     private record Open(Export export, Consumer<Response> done) {}
@@ -28,7 +33,7 @@ public final class Exports {
     private final Frames frames;
     private final Tokens tokens;
     private final List<Open> open = new ArrayList<>();
-    private int count;
+    private final Map<List<String>, Integer> counts = new HashMap<>();
 
     public Exports(Node node, Frames frames, Tokens tokens) {
         this.node = node;
@@ -99,22 +104,20 @@ public final class Exports {
         node.timers().refresh();
         long frame;
         boolean judged;
+        List<String> name = List.of(service, table);
         try {
-            if (count >= MOST_OPEN) {
-                throw new Refusal(
-                        Code.OVERLOADED, "this node is already reading tables for " + MOST_OPEN + " requests");
-            }
+            requireRoomFor(name);
             frame = tokens.frameOf(token == null ? earlierToken : token);
             judged = token == null || (earlierToken != null && tokens.frameOf(earlierToken) == frame);
         } catch (Refusal refusal) {
             done.accept(refusal.failure());
             return;
         }
-        count++;
+        counts.merge(name, 1, Integer::sum);
         long deadlineAt = node.now() + DEADLINE_MICROS;
         boolean beginning = token == null && (page == null || page.generation() < 0);
         Consumer<Response> counted = response -> {
-            count--;
+            counts.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1);
             Code code = response instanceof Failure failure ? failure.code() : null;
             if (code == Code.BAD_TOKEN && beginning) {
                 done.accept(new Failure(Code.UNAVAILABLE, "the table is being deployed, or its groups are changing"));
@@ -134,6 +137,16 @@ public final class Exports {
             choose(choice, choice.begin(), deadlineAt, start, counted);
         } else {
             start.accept(frame);
+        }
+    }
+
+    private void requireRoomFor(List<String> table) throws Refusal {
+        if (counts.getOrDefault(table, 0) >= MOST_OPEN) {
+            throw new Refusal(
+                    Code.OVERLOADED, "this node is already reading this table for " + MOST_OPEN + " requests");
+        }
+        if (!counts.containsKey(table) && counts.size() >= MOST_TABLES) {
+            throw new Refusal(Code.OVERLOADED, "this node is already reading " + MOST_TABLES + " other tables");
         }
     }
 
