@@ -37,14 +37,19 @@ public record Identity(
     private static final int FORMAT = 1;
     private static final int FINGERPRINT_BYTES = 8;
 
-    private static Identity of(NodeFolder folder, boolean inferred) {
-        Topology topology = folder.config().topology();
+    /** Names a node's cluster, and differs after a restore. */
+    public static String fingerprintOf(NodeFolder folder) {
         byte[] hash = Sha256.of(new Encoder()
                 .bytes("stillframe cluster".getBytes(US_ASCII))
                 .bytes(folder.clusterSecret())
                 .toBytes());
+        return HexFormat.of().formatHex(hash, 0, FINGERPRINT_BYTES);
+    }
+
+    private static Identity of(NodeFolder folder, boolean inferred) {
+        Topology topology = folder.config().topology();
         return new Identity(
-                HexFormat.of().formatHex(hash, 0, FINGERPRINT_BYTES),
+                fingerprintOf(folder),
                 folder.member().id(),
                 topology.foundingGroups(),
                 topology.epoch(),

@@ -113,7 +113,7 @@ final class NodeLoop {
 
         Executor aside = threads("reports", 1);
         ReplicaGuard guard = use -> Halt.onFailure(() -> use.accept(replica));
-        var access = new Access(config);
+        var access = new Access(config, Identity.fingerprintOf(folder));
         var reports = new Reports(
                 membership::config, self.id(), folder.data(), guard, this::gauges, this::calls, aside, loop);
         var admin = new AdminRoutes(

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What {@code call}, and a plain HTTP client, are told of an update that has committed. */
+/** What {@code call}, and a plain HTTP client, are told of an update. */
 class CallCommandTest {
     private static final byte[] JAR = TestJars.service("""
             static final Table<Integer, Integer> COUNTS = Table.of("counts", Integer.class, Integer.class);
@@ -69,6 +69,23 @@ class CallCommandTest {
         assertThat(repeat.get("result")).isEqualTo(first.get("result"));
         assertThat(repeat.get("heights")).isEqualTo(first.get("heights"));
         assertThat(repeat.get("token").asText()).isEqualTo(later);
+    }
+
+    @Test
+    void aCallThatIsMeantForAnotherClusterIsRefusedUnrun() {
+        String own = TestCluster.Result.of(cluster.get(0, "/v1/nodes"))
+                .body()
+                .get("cluster")
+                .asText();
+
+        assertThat(cluster.call(0, "update/shop/add", "4", "Stillframe-Cluster", "0" + own)
+                        .code())
+                .isEqualTo("unavailable");
+        assertThat(cluster.succeed(0, "update/shop/add", "4", "Stillframe-Cluster", own, "Idempotency-Key", "four")
+                        .body()
+                        .get("result")
+                        .asInt())
+                .isOne();
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.site.OriginGuard;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.function.Predicate;
@@ -19,16 +20,19 @@ import org.jspecify.annotations.Nullable;
 /** Decides who is calling. */
 public final class Access {
     private static final String BEARER = "Bearer ";
+    private static final AsciiString CLUSTER = AsciiString.cached("Stillframe-Cluster");
 
     /** Whoever can reach a keyless cluster may call what its services expose, and sees no more than they answer. */
     private static final ClientKey ANONYMOUS =
             new ClientKey(Request.ANONYMOUS, new byte[0], false, false, false, List.of());
 
+    private final String cluster;
     private final boolean keyless;
     private final OriginGuard origins = new OriginGuard();
     private volatile List<ClientKey> keys;
 
-    public Access(ClusterConfig config) {
+    public Access(ClusterConfig config, String cluster) {
+        this.cluster = cluster;
         this.keyless = !config.tls();
         this.keys = config.clientKeys();
     }
@@ -36,6 +40,18 @@ public final class Access {
     /** Any thread may call this. */
     public void replaceKeys(List<ClientKey> changed) {
         keys = changed;
+    }
+
+    String cluster() {
+        return cluster;
+    }
+
+    /** A client may have this address from the list of another cluster, whose node is down. It then tries the next. */
+    void refuseOtherClusters(HttpHeaders headers) {
+        String meant = headers.get(CLUSTER);
+        if (meant != null && !meant.equals(cluster)) {
+            throw new Refusal(Code.UNAVAILABLE, "this node is of another cluster than the one that listed its address");
+        }
     }
 
     void refuseOtherOrigins(HttpHeaders headers) {

@@ -14,10 +14,11 @@ final class NodesJson {
     private NodesJson() {}
 
     /** A node's weight is its number of lanes. */
-    static Reply render(ClusterConfig config, String id, int lanes) {
+    static Reply render(String cluster, ClusterConfig config, String id, int lanes) {
         int self = config.member(id).node();
         Topology topology = config.topology();
         return Reply.json(Json.object(out -> {
+            out.writeStringField("cluster", cluster);
             out.writeArrayFieldStart("nodes");
             for (Member member : config.members()) {
                 int node = member.node();

@@ -72,9 +72,9 @@ public final class Reports {
         });
     }
 
-    void nodes(Consumer<Reply> done) {
+    void nodes(String cluster, Consumer<Reply> done) {
         int lanes = calls.get().lanes();
-        aside.reply(() -> NodesJson.render(config.get(), id, lanes), done);
+        aside.reply(() -> NodesJson.render(cluster, config.get(), id, lanes), done);
     }
 
     /** It gives no reason, because it needs no key. */

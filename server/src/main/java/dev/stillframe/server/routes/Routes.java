@@ -40,6 +40,7 @@ public final class Routes implements Function<HttpRequest, Route> {
     @Override
     public Route apply(HttpRequest head) {
         access.refuseOtherOrigins(head.headers());
+        access.refuseOtherClusters(head.headers());
         int query = head.uri().indexOf('?');
         String path = query < 0 ? head.uri() : head.uri().substring(0, query);
         boolean update = path.startsWith(UPDATE);
@@ -85,7 +86,7 @@ public final class Routes implements Function<HttpRequest, Route> {
 
     private Route nodes(HttpRequest head) {
         access.caller(head.headers());
-        return get(head, (_, done) -> reports.nodes(done));
+        return get(head, (_, done) -> reports.nodes(access.cluster(), done));
     }
 
     private Route metrics(HttpRequest head) {
