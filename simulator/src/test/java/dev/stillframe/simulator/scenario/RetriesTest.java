@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
+import dev.stillframe.simulator.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +37,8 @@ class RetriesTest {
                     return pay(cx, new Payment(account, 1));
                 }
 
+                @Exposed public static long next(Update cx) { return cx.newId(); }
+
                 @Exposed public static int balance(Read cx, @ShardKey int account) { return cents(cx, account); }
 
                 static int cents(Context cx, int account) { return cx.get(CENTS, account).orElse(0); }
@@ -46,6 +50,10 @@ class RetriesTest {
 
     private static final byte[] OLD =
             TestJars.compile(SOURCE.formatted("", 100, "").replace("@Service(name = \"points\")", "//"));
+    private static final byte[] NEW = TestJars.compile(SOURCE.formatted(
+            "Points.class",
+            1_000,
+            "@Exposed public static int bonus(Update cx, @ShardKey int account) { throw new Rejected(\"none\"); }"));
 
     private Stage stage = new Stage(OLD, 2);
 
@@ -74,6 +82,61 @@ class RetriesTest {
                 .map(account ->
                         stage.read(operator, "accounts.balance", account).outcome())
                 .containsOnly("1");
+    }
+
+    @Test
+    void aKeyedUpdateGetsItsFirstReplyThoughARollbackRefusesItsCall() {
+        stage.cluster.deploy(NEW, 1);
+        List<String> first = callTheNewVersion("first");
+        assertThat(first).startsWith("500", "500", "rejected").doesNotContain("not_found");
+
+        stage.cluster.deploy(OLD, 1);
+
+        assertThat(callTheNewVersion("first")).isEqualTo(first);
+        assertThat(callTheNewVersion("other")).containsExactly("bad_request", "bad_request", "not_found", "not_found");
+        assertThat(outcome("accounts.pay", " " + payment(0, 500), "first 0")).isEqualTo("outcome_unknown");
+        assertThat(stage.read(0, "accounts.balance", 0).outcome()).isEqualTo("500");
+    }
+
+    @Test
+    void itIsNotDeniedWhileTheGroupThatRanItIsDown() {
+        stage.cluster.deploy(NEW, 1);
+        assertThat(outcome("accounts.pay", payment(1, 500), "key")).isEqualTo("500");
+        stage.cluster.deploy(OLD, 1);
+        stage.cluster.group(1).forEach(Machine::kill);
+
+        assertThat(outcome("accounts.pay", payment(1, 500), "key")).isEqualTo("unavailable");
+    }
+
+    @Test
+    void aKeyThatNamesItsShardFollowsTheHeirOfThatName() {
+        reshard(0, 4);
+        String first = outcome("accounts-3.next", "{}", "key");
+        reshard(0, 2);
+        assertThat(outcome("accounts-3.next", "{}", "key")).isEqualTo(first);
+
+        stage.administer(0, 1, new Command.MoveShard("accounts-1", 0)).body();
+        stage.runFor(2_000);
+        assertThat(outcome("accounts-3.next", "{}", "key")).isEqualTo(first);
+        Stage.Reply other = stage.await(stage.startUpdate(0, "accounts-1.next", "{}", "key"));
+        assertThat(other.body().get("heights").has("g0")).isTrue();
+        assertThat(other.outcome()).isNotEqualTo(first);
+
+        reshard(0, 4);
+        assertThat(outcome("accounts-3.next", "{}", "key")).isEqualTo(first);
+        assertThat(outcome("accounts-5.next", "{}", "key")).isEqualTo("not_found");
+    }
+
+    private List<String> callTheNewVersion(String key) {
+        return List.of(
+                outcome("accounts.pay", payment(0, 500), key + " 0"),
+                outcome("accounts.pay", payment(1, 500), key + " 1"),
+                outcome("accounts.bonus", "1", key + " 2"),
+                outcome("points.give", "{}", key + " 3"));
+    }
+
+    private String outcome(String call, String argument, String key) {
+        return stage.await(stage.startUpdate(1, call, argument, key)).outcome();
     }
 
     private void reshard(int node, int shards) {

@@ -137,7 +137,11 @@ final class Departures {
     }
 
     private void supply(Move move, Bookmark from) {
-        Copy copy = Copy.next(ledger, move.rows(), from, node.settings().logUnitBytes());
+        Copy copy = Copy.next(
+                ledger,
+                move.rows(ledger.certified().state(), node.topology()),
+                from,
+                node.settings().logUnitBytes());
         if (copy == null) {
             Watch watch = watchOf(move);
             watch.restarts += from.equals(watch.lost) ? 0 : 1;

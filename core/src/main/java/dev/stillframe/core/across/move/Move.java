@@ -1,13 +1,17 @@
 package dev.stillframe.core.across.move;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,8 +113,23 @@ public record Move(String shard, long id, Phase phase, int peer, long epoch, Lis
         return new Move(shard, id, next, peer, epoch, tables, reached);
     }
 
-    ShardRows rows() {
-        return new ShardRows(shard, tables);
+    /** A group of release 0.2.0 would take other shards' idempotency keys for this one's. */
+    ShardRows rows(Rows state, Topology topology) {
+        return new ShardRows(
+                shard, tables, topology.version() < Version.THIRD ? List.of() : mergedAway(Homes.of(state)));
+    }
+
+    /** Every name that its service may have had, and that a split of this shard would bring back. */
+    private List<String> mergedAway(Homes homes) {
+        int dash = shard.lastIndexOf('-');
+        Homes.Count count = homes.resharded().get(shard.substring(0, Math.max(0, dash)));
+        if (count == null || !shard.substring(dash + 1).matches("\\d{1,9}")) {
+            return List.of();
+        }
+        int first = Integer.parseInt(shard.substring(dash + 1)) + count.shards();
+        return IntStream.iterate(first, index -> index < Homes.MOST_SHARDS, index -> index + count.shards())
+                .mapToObj(index -> Shard.nameOf(shard.substring(0, dash), index))
+                .toList();
     }
 
     void store(WritableRows state) {

@@ -123,7 +123,8 @@ public final class Mover {
                 MoveProgress.Stage.COPYING,
                 home,
                 departures.copiedRows(move),
-                move.rows().estimate(ledger.certified().state()));
+                move.rows(ledger.certified().state(), node.topology())
+                        .estimate(ledger.certified().state()));
     }
 
     /** Readies this group for its removal, and answers with what that still waits for. */
@@ -223,7 +224,8 @@ public final class Mover {
     /** Deletes a few rows in each block, so that updates go on. */
     private void purge(Move move, Steps.Edit edit) {
         WritableRows state = edit.state();
-        ShardRows.Page page = move.rows().purge(edit, node.settings().logUnitBytes());
+        ShardRows.Page page =
+                move.rows(state, node.topology()).purge(edit, node.settings().logUnitBytes());
         if (page.next() != null) {
             move.at(move.phase(), move.bookmark().counting(page.rows().size())).store(state);
         } else if (move.phase() == Move.Phase.RESTARTING) {

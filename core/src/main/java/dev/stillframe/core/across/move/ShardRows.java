@@ -43,8 +43,11 @@ public final class ShardRows {
     /** Some rows, and the key from which to go on, or null if there are no more. */
     public record Page(List<Entry> rows, byte @Nullable [] next) {}
 
-    ShardRows(String shard, List<Long> tables) {
+    /** {@code mergedAway} names the shards that it is heir to, whose idempotency keys go with it. */
+    ShardRows(String shard, List<Long> tables, List<String> mergedAway) {
         this.shard = shard;
+        mergedAway.forEach(name ->
+                prefixes.add(StateKeys.Space.KEYED_BUNDLES.key().string(name).toBytes()));
         prefixes.add(RECEIVED);
         OWN_SPACES.forEach(space -> prefixes.add(space.key().string(shard).toBytes()));
         tables.forEach(table -> prefixes.add(new Encoder().i64(table).toBytes()));
@@ -63,6 +66,11 @@ public final class ShardRows {
     /** Such rows get new keys in a new group, and expire there by themselves. */
     public static boolean isReceipt(byte[] key) {
         return startsWith(key, RECEIPTS) || startsWith(key, OLD_RECEIPTS);
+    }
+
+    /** The shard under whose name a row of idempotency keys lies. */
+    public static String shardOfReceipt(byte[] key) {
+        return new Decoder(key, RECEIPTS.length, key.length - RECEIPTS.length).string();
     }
 
     boolean has(byte[] key) {

@@ -106,9 +106,7 @@ final class Sorter {
     }
 
     private void share(Entry row, List<Keys> keys) {
-        Decoder key = new Decoder(row.key());
-        key.skip(StateKeys.Space.KEYED_BUNDLES.key().size());
-        String name = key.string();
+        String name = ShardRows.shardOfReceipt(row.key());
         own.stream()
                 .filter(shard -> shard.name().equals(name))
                 .forEach(shard -> keys.add(new Keys(

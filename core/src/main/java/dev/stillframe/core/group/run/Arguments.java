@@ -23,7 +23,14 @@ import org.jspecify.annotations.Nullable;
 public final class Arguments {
     private static final String ANOTHER_RELEASE = "a value comes from another release: ";
 
+    private static final String SHARDS_OF_ROWS = "; the shards of its rows are ";
+
     private Arguments() {}
+
+    /** Whether a refusal only tells a bulk load where its rows belong. */
+    public static boolean isOfBulkLoad(Failure failure) {
+        return failure.code() == Code.BAD_REQUEST && failure.message().contains(SHARDS_OF_ROWS);
+    }
 
     /** For a value with an enum constant or a subtype that only its sender's release has. */
     public static Failure ofAnotherRelease(UnknownNameException unknown) {
@@ -115,7 +122,7 @@ public final class Arguments {
         if (bulk != null && argument instanceof List<?> rows) {
             throw new IllegalArgumentException(
                     method.name() + " takes one shard's rows, so use a client's load, or name a shard, such as "
-                            + shards.getFirst().name() + "; the shards of its rows are "
+                            + shards.getFirst().name() + SHARDS_OF_ROWS
                             + bulk.shardsOf(rows, shards.size()).stream()
                                     .map(String::valueOf)
                                     .collect(Collectors.joining(",", "[", "]")));

@@ -199,6 +199,7 @@ public final class Proposer {
                 }
                 yield job;
             }
+            case Command.Recall recall -> new RecallJob(ticket, recall.request());
             case Command.Install install -> new DeployJob(leading, rereads, ticket, install.release(), install.jar());
             case Command.Activate activate -> new DeployJob(leading, rereads, ticket, activate.release(), null);
             case Command.Equip equip -> new DeployJob(leading, rereads, ticket, equip.release(), null);
@@ -231,8 +232,7 @@ public final class Proposer {
                                 cut.writes(), cut.run().catalog(), cut.stamp(), reshard.service(), reshard.shards()));
             case Command.Barrier _ ->
                 cut -> {
-                    cut.want();
-                    cut.whenLogged(() -> leading.replies().passBarrier(ticket, cut.stamp()));
+                    cut.passBarrier(ticket);
                     return true;
                 };
         };

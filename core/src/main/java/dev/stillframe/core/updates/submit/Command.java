@@ -20,6 +20,9 @@ public sealed interface Command {
         }
     }
 
+    /** Asks for the reply to a keyed update if it has run, and otherwise is a {@link Barrier}. From cluster version 3 on. */
+    record Recall(Request request) implements Command {}
+
     /** Commits a block, so that its stamp is later than every update acknowledged so far. */
     record Barrier() implements Command {}
 
@@ -68,7 +71,7 @@ public sealed interface Command {
     record ReshardService(String service, int shards) implements Command {}
 
     static Command read(Decoder in) {
-        return switch (in.below(15)) {
+        return switch (in.below(16)) {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
             case 1 -> new Barrier();
             case 2 -> new Install(Release.read(in), in.bytes());
@@ -80,6 +83,7 @@ public sealed interface Command {
             case 12 -> new ProposeEpoch(in.i64(), in.string());
             case 13 -> new ConfirmReleases(in.list(Release::read));
             case 14 -> new Equip(Release.read(in));
+            case 15 -> new Recall(Request.parse(in));
             case 8 -> new DescribeShards(in.string());
             case 9 -> {
                 var reshard = new ReshardService(in.string(), in.below(Integer.MAX_VALUE));
@@ -100,6 +104,7 @@ public sealed interface Command {
                     call.parsed().write(out);
                 }
             }
+            case Recall recall -> recall.request().write(out.u8(15));
             case Barrier _ -> out.u8(1);
             case Install install -> {
                 install.release().write(out.u8(2));
@@ -124,6 +129,7 @@ public sealed interface Command {
     default int bytes() {
         return switch (this) {
             case Call call -> (int) HeapBytes.of(call.request().argument().length);
+            case Recall recall -> (int) HeapBytes.of(recall.request().argument().length);
             case Install install -> install.jar().length;
             case ProposeEpoch propose -> propose.change().length();
             case Barrier _,

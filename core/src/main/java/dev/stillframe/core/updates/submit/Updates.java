@@ -124,8 +124,7 @@ public final class Updates {
         Parsed sent = !small ? null : hashed ? parsed.withFingerprintOf(request) : parsed;
         Command call = new Command.Call(request.to(parsed.shard()), sent);
         try {
-            refuseIf((request.argument().length > SMALL_ARGUMENT_BYTES && !hasRoom(parsed.group(), call.bytes()))
-                    || (submissions.count() >= mostOpen && submissions.count(parsed.group()) >= mostOpen / 2));
+            refuseUnlessRoom(parsed.group(), request);
         } catch (Refusal e) {
             update.done().accept(e.failure());
             return;
@@ -146,7 +145,7 @@ public final class Updates {
             parse(update);
         } else if ((newest != null && isCurrent(update, newest))
                 || refused.failure().code() == Code.OVERLOADED) {
-            update.done().accept(refused.failure());
+            refuse(update, refused.catalog(), refused.failure());
         } else if (node.timers().isDue(giveUpAt(update))) {
             update.done()
                     .accept(new Failure(
@@ -156,6 +155,30 @@ public final class Updates {
         } else {
             unplaced.add(refused);
         }
+    }
+
+    private void refuse(Open update, Catalog catalog, Failure failure) {
+        Request request = update.request();
+        if (!Recall.isDue(node, request, failure)) {
+            update.done().accept(failure);
+            return;
+        }
+        List<Integer> groups = Recall.groupsOf(node, catalog, request);
+        try {
+            for (int group : groups) {
+                refuseUnlessRoom(group, request);
+            }
+        } catch (Refusal e) {
+            update.done().accept(e.failure());
+            return;
+        }
+        new Recall(submissions, request, update.after(), update.deadlineAt(), failure, update.done()).ask(groups);
+    }
+
+    private void refuseUnlessRoom(int group, Request request) throws Refusal {
+        int bytes = request.argument().length;
+        refuseIf((bytes > SMALL_ARGUMENT_BYTES && !hasRoom(group, HeapBytes.of(bytes)))
+                || (submissions.count() >= mostOpen && submissions.count(group) >= mostOpen / 2));
     }
 
     private boolean isCurrent(Open update, Catalog code) {

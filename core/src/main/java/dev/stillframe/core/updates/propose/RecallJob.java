@@ -1,0 +1,72 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.updates.block.Fingerprint;
+import dev.stillframe.core.updates.block.Identity;
+import dev.stillframe.core.updates.block.Receipt;
+import dev.stillframe.core.updates.block.Shelf;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Looks in all of a service's shards here for the receipt of a keyed update that today's code refuses. It runs nothing. */
+record RecallJob(Ticket ticket, Request request) implements Job {
+    private static final Pattern SHARD_NUMBER = Pattern.compile("-\\d+$");
+
+    /** The index of receipts belongs to the service worker. */
+    @Override
+    public boolean runsServiceCode() {
+        return true;
+    }
+
+    @Override
+    public long heldBytes() {
+        return HeapBytes.of(request.argument().length);
+    }
+
+    @Override
+    public boolean attempt(Cut cut) {
+        var key = new Identity.Key(Objects.requireNonNullElse(request.idempotencyKey(), ""));
+        boolean alike = false;
+        for (Shelf shelf : cut.shelves()) {
+            Receipt receipt = shelf.keyed() ? find(cut, shelf.shard(), key) : null;
+            if (receipt != null && receipt.fingerprint().wasTypedAs(request)) {
+                cut.replay(ticket, receipt);
+                return true;
+            }
+            alike |= receipt != null && isAlike(receipt.fingerprint());
+        }
+        if (alike) {
+            cut.reply(
+                    ticket,
+                    new Failure(
+                            Code.OUTCOME_UNKNOWN,
+                            "a call of " + request.service() + "." + request.method()
+                                    + " has run with this idempotency key, and today's code cannot tell whether its"
+                                    + " argument was this one: repeat it exactly as it was first sent"));
+        } else {
+            cut.passBarrier(ticket);
+        }
+        return true;
+    }
+
+    /** A call with a shard key may have its receipt in any shard of its service. Any other's is in the one that it names. */
+    private @Nullable Receipt find(Cut cut, String shard, Identity.Key key) {
+        if (shard.equals(request.service())) {
+            return cut.findReceipt(shard, key);
+        }
+        Receipt receipt = serviceOf(shard).equals(serviceOf(request.service())) ? cut.findReceipt(shard, key) : null;
+        return receipt != null && receipt.shardKeyHash().isPresent() ? receipt : null;
+    }
+
+    private static String serviceOf(String name) {
+        return SHARD_NUMBER.matcher(name).replaceFirst("");
+    }
+
+    private boolean isAlike(Fingerprint first) {
+        return first.caller().equals(request.caller()) && first.method().equals(request.method());
+    }
+}
