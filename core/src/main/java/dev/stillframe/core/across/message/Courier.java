@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,14 @@ import org.jspecify.annotations.Nullable;
 public final class Courier {
     private static final int WINDOW_MESSAGES = 1024;
     private static final int SEND_BYTES = 1 << 20;
+    /** What the channels to one group may have on their way together, though each may have one message. */
+    private static final long WINDOW_BYTES = 4 << 20;
+
+    /** What one turn sends. Channels that it does not reach come first in the next. */
+    private static final long TURN_BYTES = 4 << 20;
+
+    private static final long NEXT_TURN_MICROS = 1_000;
+
     static final long RESEND_MICROS = 200_000;
     private static final long SILENT_MICROS = 1_500_000;
 
@@ -56,9 +65,10 @@ public final class Courier {
     private final Ledger ledger;
     private final Leaders leaders;
     private final Rides rides;
-    private final Map<Channel, Progress> busy = new LinkedHashMap<>();
+    private final SequencedMap<Channel, Progress> busy = new LinkedHashMap<>();
     private final Map<Channel, Delivered> prunable = new LinkedHashMap<>();
     private Homes homes = Homes.NONE;
+    private long sentBytes;
 
     public Courier(Node node, Ledger ledger, Leaders leaders, Rides rides) {
         this.node = node;
@@ -133,9 +143,26 @@ public final class Courier {
     }
 
     public void turn() {
-        if (!busy.isEmpty()) {
-            busy.values().removeIf(progress -> progress.delivered >= progress.posted);
-            busy.forEach(this::advance);
+        if (busy.isEmpty()) {
+            return;
+        }
+        busy.values().removeIf(progress -> progress.delivered >= progress.posted);
+        int[] channelsTo = new int[node.settings().groupRoom()];
+        busy.values().forEach(progress -> channelsTo[progress.group % channelsTo.length]++);
+        List<Channel> served = new ArrayList<>();
+        sentBytes = 0;
+        for (Map.Entry<Channel, Progress> each : busy.entrySet()) {
+            long before = sentBytes;
+            int sharing = channelsTo[each.getValue().group % channelsTo.length];
+            advance(each.getKey(), each.getValue(), WINDOW_BYTES / sharing);
+            if (sentBytes > before) {
+                served.add(each.getKey());
+            }
+            if (sentBytes >= TURN_BYTES) {
+                served.forEach(channel -> busy.putLast(channel, busy.get(channel)));
+                node.timers().wakeIn(NEXT_TURN_MICROS);
+                return;
+            }
         }
     }
 
@@ -178,7 +205,7 @@ public final class Courier {
         return Objects.requireNonNullElse(progress.cause, "its receiver is working through them");
     }
 
-    private void advance(Channel channel, Progress progress) {
+    private void advance(Channel channel, Progress progress, long windowBytes) {
         boolean unanswered = progress.sent > progress.delivered;
         if (unanswered
                 && (leaders.term(progress.group) != progress.leaderTerm
@@ -195,7 +222,8 @@ public final class Courier {
         progress.group = homes.groupOf(channel.to(), backlog.group());
         progress.delivered = Math.max(progress.delivered, backlog.pruned());
         progress.sent = Math.max(progress.sent, progress.delivered);
-        long upTo = progress.delivered + (progress.cause == null ? WINDOW_MESSAGES : 1);
+        long window = Math.clamp(windowBytes * backlog.count() / Math.max(1, backlog.bytes()), 1, WINDOW_MESSAGES);
+        long upTo = progress.delivered + (progress.cause == null ? window : 1);
         int count = send(channel, progress.group, progress.sent, upTo);
         if (count > 0 && progress.sent == progress.delivered) {
             progress.resendAt = node.now() + RESEND_MICROS;
@@ -216,7 +244,9 @@ public final class Courier {
         List<Entry> rows = channel.outgoing(state, after, Math.min(sent, upTo), SEND_BYTES);
         if (!rows.isEmpty()) {
             var deliver = new Deliver(rows.stream().map(Entry::value).toList(), sent, removed != null);
-            rides.send(group, deliver, Range.bytesOf(rows));
+            long bytes = Range.bytesOf(rows);
+            sentBytes += bytes;
+            rides.send(group, deliver, bytes);
         }
         return rows.size();
     }

@@ -28,13 +28,11 @@ import dev.stillframe.core.updates.block.Inputs;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.Task;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The messages that have arrived on one channel. It handles them in order, so one that waits holds up only its own. */
 final class InboxJob implements Job {
-    private static final int MOST_QUEUED = 2048;
     private static final long RETRY_MICROS = 100_000;
 
     /** Each message waits this long before it overfills a queue, which bounds how fast that queue can grow. */
@@ -51,7 +49,7 @@ final class InboxJob implements Job {
     private final Leading leading;
     private final Node node;
     private final Channel channel;
-    private final TreeMap<Long, Message> queued = new TreeMap<>();
+    private final Inbox queued;
     private long lastSent;
     private long droppedUpTo;
 
@@ -74,7 +72,8 @@ final class InboxJob implements Job {
     private long retryAt;
     private long stuckSince;
 
-    InboxJob(Leading leading, Channel channel) {
+    InboxJob(Leading leading, Channel channel, InboxRoom room) {
+        this.queued = new Inbox(room);
         this.leading = leading;
         this.node = leading.node();
         this.channel = channel;
@@ -94,13 +93,21 @@ final class InboxJob implements Job {
         return channel;
     }
 
-    void add(Message message, Deliver batch) {
+    /** {@code received} is the last message that the log has handled. */
+    void add(Message message, Deliver batch, long received) {
         lastSent = Math.max(lastSent, batch.sent());
         droppedUpTo = Math.max(droppedUpTo, batch.dropped() ? message.sequence() : 0);
-        queued.put(message.sequence(), message);
-        if (queued.size() > MOST_QUEUED) {
-            queued.pollLastEntry();
-        }
+        queued.offer(message, message.sequence() == received + 1 || message.sequence() == sought());
+    }
+
+    /** The message that a search for one that makes room has come to, or 0. */
+    private long sought() {
+        return search == null ? 0 : search.searchedUpTo() + 1;
+    }
+
+    /** Lets go of its messages once it is over. */
+    void close() {
+        queued.clear();
     }
 
     /** Why the next message waits, if it has been refused. */
@@ -108,7 +115,7 @@ final class InboxJob implements Job {
     Stalled stalled() {
         return cause == null
                 ? null
-                : new Stalled(channel, queued.firstKey(), cause, search == null ? 0 : search.searchedUpTo());
+                : new Stalled(channel, triedSequence, cause, search == null ? 0 : search.searchedUpTo());
     }
 
     /** Says so if the next message has been refused for long. */
@@ -124,7 +131,7 @@ final class InboxJob implements Job {
             return 0;
         }
         skippedUpTo = lastSent;
-        return lastSent - queued.firstKey() + 1;
+        return lastSent - triedSequence + 1;
     }
 
     @Override
@@ -164,9 +171,15 @@ final class InboxJob implements Job {
             return elsewhere;
         }
         long next = channel.received(cut.run().state()) + 1;
-        queued.headMap(next).clear();
-        for (; queued.containsKey(next); next++) {
-            Message message = queued.get(next);
+        queued.removeBefore(next);
+        queued.trimAfter(Math.max(next, sought()));
+        if (cause != null && node.now() < retryAt && queued.crowdsOthers()) {
+            queued.clear();
+            trial = null;
+            cause = null;
+            search = null;
+        }
+        for (Message message; (message = queued.get(next)) != null; next++) {
             if (search != null) {
                 makesRoom = Math.max(makesRoom, search.advance(cut, queued));
                 search = makesRoom > next ? null : search;
@@ -181,14 +194,15 @@ final class InboxJob implements Job {
             search = null;
             stuckSince = 0;
             node.counters().increment(Counter.MESSAGES_HANDLED);
-            cut.whenLogged(() -> leading.acknowledgements().handled(message, cut.stamp()));
-            cut.whenDiscarded(() -> takeBack(message));
+            Message handled = message;
+            cut.whenLogged(() -> leading.acknowledgements().handled(handled, cut.stamp()));
+            cut.whenDiscarded(() -> takeBack(handled));
         }
         return next > Math.max(makesRoom, skippedUpTo);
     }
 
     private void takeBack(Message message) {
-        queued.put(message.sequence(), message);
+        queued.put(message);
         trial = null;
         cause = null;
         search = null;

@@ -41,6 +41,11 @@ public final class Mail {
     private final Leaders leaders;
     private final Consumer<Job> starter;
     private final Map<Channel, InboxJob> inboxes = new HashMap<>();
+    private final InboxRoom room;
+
+    /** Of the batches that wait at the turnstile. */
+    private long arrivingBytes;
+
     private long timersCheckedHeight = -1;
     private long timerDueMicros;
     private final TimerJob timerJob;
@@ -57,6 +62,7 @@ public final class Mail {
         this.leaders = leaders;
         this.starter = starter;
         this.timerJob = new TimerJob(leading);
+        this.room = new InboxRoom(node.settings());
     }
 
     /** Sends a letter on the platform's own behalf. */
@@ -68,18 +74,27 @@ public final class Mail {
     }
 
     public void receive(int fromGroup, Deliver deliver) {
-        leading.turnstile().pass(() -> take(fromGroup, deliver));
+        if (arrivingBytes >= room.shareBytes()) {
+            return;
+        }
+        long bytes = deliver.messages().stream().mapToLong(each -> each.length).sum();
+        arrivingBytes += bytes;
+        leading.turnstile().pass(() -> {
+            arrivingBytes -= bytes;
+            take(fromGroup, deliver);
+        });
     }
 
     private void take(int fromGroup, Deliver deliver) {
         for (byte[] encoded : deliver.messages()) {
             Message message = Message.read(new Decoder(encoded)).nowIn(fromGroup);
-            if (message.sequence() <= message.channel().received(ledger.tip().state())) {
+            long received = message.channel().received(ledger.tip().state());
+            if (message.sequence() <= received) {
                 leading.acknowledgements().repeated(message, ledger.tip().stamp());
                 continue;
             }
             InboxJob inbox = inboxes.computeIfAbsent(message.channel(), this::open);
-            inbox.add(message, deliver);
+            inbox.add(message, deliver, received);
             Stalled stalled = inbox.stalled();
             if (stalled != null && stalled.sequence() == message.sequence()) {
                 node.send(leaders.node(message.fromGroup()), stalled);
@@ -131,6 +146,7 @@ public final class Mail {
     void ended(Job job) {
         if (job instanceof InboxJob inbox) {
             inboxes.remove(inbox.channel());
+            inbox.close();
         }
         firing &= !(job instanceof TimerJob);
     }
@@ -212,7 +228,7 @@ public final class Mail {
     }
 
     private InboxJob open(Channel channel) {
-        InboxJob inbox = new InboxJob(leading, channel);
+        InboxJob inbox = new InboxJob(leading, channel, room);
         starter.accept(inbox);
         return inbox;
     }

@@ -3,7 +3,6 @@ package dev.stillframe.core.updates.propose;
 import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.Transaction;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +29,10 @@ final class ShrinkSearch {
     }
 
     /** Goes on behind the first of the queued messages, and returns the number of one that would make room, or 0. */
-    long advance(Cut cut, SortedMap<Long, Message> queued) {
+    long advance(Cut cut, Inbox queued) {
         long now = leading.node().now();
-        if (searchedUpTo < queued.firstKey() || now - searchedAt > REPEAT_MICROS) {
-            searchedUpTo = queued.firstKey();
+        if (searchedUpTo < queued.first() || now - searchedAt > REPEAT_MICROS) {
+            searchedUpTo = queued.first();
             searchedAt = now;
             trial = null;
         }
