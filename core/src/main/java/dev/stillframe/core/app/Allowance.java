@@ -1,6 +1,7 @@
 package dev.stillframe.core.app;
 
 import dev.stillframe.core.sandbox.Balance;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a run of service code may use, and afterwards what is left. The counts are the same on every JVM. */
@@ -9,6 +10,8 @@ public final class Allowance {
     public enum Exceeded {
         STEPS,
         ALLOCATION,
+        /** The heap for the values that were decoded or copied for it. */
+        HEAP,
         STACK
     }
 
@@ -18,7 +21,24 @@ public final class Allowance {
         this.balance = new Balance(steps, bytes);
     }
 
+    /** {@code room} reserves the heap for all the values that a run has been given, or returns false, which ends it. */
+    public Allowance(long steps, long bytes, LongPredicate room) {
+        this.balance = new Balance(steps, bytes, room);
+    }
+
+    /** Lets the values take so much of the heap, if that is more than they otherwise may. */
+    public Allowance withHeap(long heapBytes) {
+        long most = Math.max(heapBytes, Math.max(bytes(), Balance.LEAST_BUILT_BYTES));
+        return new Allowance(steps(), bytes(), builtBytes -> builtBytes <= most);
+    }
+
+    /** About the heap that the codecs have built for the run. It is no part of {@link #bytes}. */
+    public long builtBytes() {
+        return balance.built.bytes();
+    }
+
     public void reset(long steps, long bytes) {
+        balance.built.clear();
         balance.steps = steps;
         balance.bytes = bytes;
         balance.exceeded = null;
@@ -40,6 +60,7 @@ public final class Allowance {
         return switch (balance.exceeded) {
             case STEPS -> Exceeded.STEPS;
             case ALLOCATION -> Exceeded.ALLOCATION;
+            case HEAP -> Exceeded.HEAP;
             case STACK -> Exceeded.STACK;
         };
     }

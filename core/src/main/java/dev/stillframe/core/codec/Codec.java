@@ -6,9 +6,12 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.base.wire.MalformedException;
 import java.io.IOException;
 import java.lang.invoke.MethodType;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +46,20 @@ public abstract class Codec extends Part {
     long maxWeight = SATURATED;
 
     private final boolean primitive;
+    private final int shallowBytes;
+
+    /** Whether the body of a value becomes an array on the heap. */
+    private final boolean keepsBody;
+
     private boolean shareable = true;
 
     Codec(Class<?> declared, String kind) {
         this.type = MethodType.methodType(declared).wrap().returnType();
         this.kind = kind;
         this.primitive = declared.isPrimitive() && declared != void.class;
+        this.shallowBytes = HeapAccount.shallowBytesOf(declared);
+        this.keepsBody = List.of(String.class, byte[].class, BigInteger.class, BigDecimal.class)
+                .contains(declared);
     }
 
     /** Appends the value in a form that marks its own end. */
@@ -187,10 +198,15 @@ public abstract class Codec extends Part {
     // Containers call the next four methods, which deal with null and lengths. "depth" counts the enclosing containers.
 
     /** Checks and weighs the value. Returns it, or a copy if the walk is isolating and the value could change. */
+    @SuppressWarnings("ReferenceEquality")
     final @Nullable Object visit(@Nullable Object value, int depth, Walk walk) {
         walk.add(Walk.LENGTH_BYTES);
         if (type.isInstance(value)) {
-            return visitBody(requireNonNull(value), depth, walk);
+            Object visited = visitBody(requireNonNull(value), depth, walk);
+            if (visited != value) {
+                countBuilt(visited instanceof byte[] copy ? copy.length : 0);
+            }
+            return visited;
         }
         if (value != null || primitive) {
             throw BadValueException.notA(type, value);
@@ -226,6 +242,7 @@ public abstract class Codec extends Part {
             return null;
         }
         int end = in.position() + length;
+        countBuilt(length);
         Object value = decodeBody(in, length, depth);
         if (in.position() != end) {
             throw new MalformedException("a " + kind + " does not end where its length says");
@@ -250,7 +267,18 @@ public abstract class Codec extends Part {
     /** Reads the value that starts at the current token, and stops on its last token. */
     @Nullable
     Object parse(JsonInput in, int depth) throws IOException {
-        return in.token() == JsonToken.VALUE_NULL && !primitive ? null : parseBody(in, depth);
+        if (in.token() == JsonToken.VALUE_NULL && !primitive) {
+            return null;
+        }
+        Object value = parseBody(in, depth);
+        countBuilt(value instanceof String text ? text.length() : value instanceof byte[] bytes ? bytes.length : 0);
+        return value;
+    }
+
+    private void countBuilt(int bodyBytes) {
+        if (shallowBytes > 0) {
+            HeapAccount.add(shallowBytes + (keepsBody ? HeapBytes.of(bodyBytes) : 0));
+        }
     }
 
     abstract Object visitBody(Object value, int depth, Walk walk);

@@ -19,12 +19,19 @@ final class FrozenSet extends AbstractSet<@Nullable Object> {
     FrozenSet(FrozenList members, KeyCodec key) {
         this.members = members;
         this.key = key;
-        if (!ascends()) {
+        if (!ascends(members, key)) {
             positions();
         }
     }
 
-    private boolean ascends() {
+    /** Throws if a set of these members could not be read back. It keeps nothing. */
+    static void check(FrozenList members, KeyCodec key) {
+        if (!ascends(members, key)) {
+            var _ = index(members, key);
+        }
+    }
+
+    private static boolean ascends(FrozenList members, KeyCodec key) {
         Object last = null;
         for (Object next : members.items()) {
             boolean above = key.value.type.isInstance(next)
@@ -44,9 +51,16 @@ final class FrozenSet extends AbstractSet<@Nullable Object> {
 
     private Map<Object, Integer> positions() {
         Map<Object, Integer> known = positions;
-        if (known != null) {
-            return known;
+        if (known == null) {
+            // A record is sought by a copy of its key's bytes.
+            HeapAccount.add((long) members.size() * HeapAccount.INDEXED_BYTES * (key instanceof RecordKey ? 2 : 1));
+            known = index(members, key);
+            positions = known;
         }
+        return known;
+    }
+
+    private static Map<Object, Integer> index(FrozenList members, KeyCodec key) {
         Map<Object, Integer> found = HashMap.newHashMap(members.size());
         for (int i = 0; i < members.size(); i++) {
             try {
@@ -57,7 +71,6 @@ final class FrozenSet extends AbstractSet<@Nullable Object> {
                 throw e.inItem(i);
             }
         }
-        positions = found;
         return found;
     }
 

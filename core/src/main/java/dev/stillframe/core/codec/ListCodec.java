@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.HeapBytes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,6 +45,7 @@ final class ListCodec extends Codec {
         if (!walk.isolating) {
             return value;
         }
+        countArray(items.length, 0);
         // The collection may be a service's own class, which could have kept the array.
         FrozenList copy = new FrozenList(this, items.clone());
         if (walk.estimated) {
@@ -115,7 +117,9 @@ final class ListCodec extends Codec {
         if (length == 0) {
             return empty;
         }
-        @Nullable Object[] items = new Object[in.below(length)];
+        int count = in.below(length);
+        countArray(count, item instanceof IntegerCodec ? HeapAccount.BOX_BYTES : 0);
+        @Nullable Object[] items = new Object[count];
         for (int i = 0; i < items.length; i++) {
             int inside = Walk.inside(depth);
             items[i] = item instanceof IntegerCodec numbers ? numbers.decodeItem(in) : item.decode(in, inside);
@@ -152,7 +156,12 @@ final class ListCodec extends Codec {
         } catch (BadValueException e) {
             throw e.inItem(items.size());
         }
+        countArray(items.size(), 0);
         return new FrozenList(this, items.toArray());
+    }
+
+    private static void countArray(long items, int bytesOfEach) {
+        HeapAccount.add(HeapBytes.of(items * HeapAccount.REFERENCE_BYTES) + items * bytesOfEach);
     }
 
     @Override

@@ -62,7 +62,7 @@ final class SetCodec extends Codec {
         }
         members.visitBody(set, depth, walk);
         // What is written must be readable: no null, and no two members that only their identity tells apart.
-        freeze(new FrozenList(members, set.toArray()));
+        FrozenSet.check(new FrozenList(members, set.toArray()), key);
         return set;
     }
 

@@ -2,6 +2,7 @@ package dev.stillframe.core.sandbox;
 
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Outcome;
+import dev.stillframe.core.codec.HeapAccount;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -83,6 +84,7 @@ public final class Meter {
         boolean outerHalted = halted;
         boolean outerRunning = running;
         Resource outerExceeded = exceeded;
+        HeapAccount outerAccount = HeapAccount.enter(balance.built);
         steps = Math.max(0, balance.steps);
         bytes = Math.max(0, balance.bytes);
         frames = MAX_FRAMES;
@@ -112,6 +114,7 @@ public final class Meter {
             halted = outerHalted;
             running = outerRunning;
             exceeded = outerExceeded;
+            HeapAccount.enter(outerAccount);
         }
     }
 

@@ -4,5 +4,7 @@ package dev.stillframe.core.sandbox;
 public enum Resource {
     STEPS,
     ALLOCATION,
+    /** What the codecs build for a run. */
+    HEAP,
     STACK
 }

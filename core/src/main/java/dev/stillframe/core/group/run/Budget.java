@@ -78,6 +78,11 @@ public final class Budget {
         return switch (exceeded) {
             case STEPS -> over(Limit.STEPS, limits, path);
             case ALLOCATION -> over(Limit.ALLOCATION_BYTES, limits, path);
+            case HEAP ->
+                new Failure(
+                        Code.OVER_BUDGET,
+                        path
+                                + " decodes more than fits in its share of the heap: take less at a time, or give the nodes a larger heap");
             case STACK -> new Failure(Code.OVER_BUDGET, path + " recursed past the limit on stack depth");
         };
     }

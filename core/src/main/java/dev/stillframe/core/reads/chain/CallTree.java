@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.HeapAccount;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.run.Arguments;
@@ -93,6 +94,11 @@ final class CallTree {
         return state.isRunning();
     }
 
+    /** The same for what has been decoded for it outside its runs, since {@link HeapAccount#builtOnThisThread} was this. */
+    boolean holdBuiltSince(Call call, long builtBefore) {
+        return hold(call, HeapAccount.builtOnThisThread() - builtBefore);
+    }
+
     void finish(Call call, @Nullable Object result) {
         call.finish(result);
         unfinishedCalls--;
@@ -178,10 +184,11 @@ final class CallTree {
     private @Nullable Call translate(Call.@Nullable Asker asker, @Nullable Call caller, Invocation asked) {
         Question question = Question.of(asked, host.limits);
         try {
+            long builtBefore = HeapAccount.builtOnThisThread();
             Invocation placed = groups.place(asked, catalog -> question.bind(catalog, host.limits));
             Call call = new Call(asker, caller, placed.shard(), placed.method(), placed.argument());
             call.editNotes().callersCodec = asked.method().result();
-            return call;
+            return holdBuiltSince(call, builtBefore) ? call : null;
         } catch (Refusal e) {
             state.refuse(e.failure());
             return null;

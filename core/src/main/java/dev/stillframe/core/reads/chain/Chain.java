@@ -2,6 +2,7 @@ package dev.stillframe.core.reads.chain;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.codec.HeapAccount;
 import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
@@ -193,6 +194,7 @@ public final class Chain {
     private void open() {
         int depth = 1 + state.terms.trail().hops().size();
         Catalog catalog = host.source.likelyCatalog();
+        long builtBefore = HeapAccount.builtOnThisThread();
         try {
             Invocation invocation;
             try {
@@ -217,6 +219,7 @@ public final class Chain {
             state.refuse(e.failure());
         }
         if (root != null) {
+            tree.holdBuiltSince(root, builtBefore);
             rootRun = new ReadRun(tree, root, depth);
             rootRun.beginAll(root);
         }

@@ -1,11 +1,14 @@
 package dev.stillframe.core.reads.chain;
 
+import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.codec.HeapAccount;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Result;
 import dev.stillframe.core.runtime.metrics.Counter;
+import java.util.stream.Stream;
 
 /** Sends a call that needs a great many of one group's rows to that group, and takes its conclusion back into the chain. */
 final class Moves {
@@ -22,6 +25,12 @@ final class Moves {
         } catch (RuntimeException e) {
             chain.refuse(new Failure(
                     Code.SERVICE_ERROR, "the argument of " + tree.paths.describe(call) + " cannot be encoded"));
+            return;
+        }
+        long encodedBytes = Stream.concat(Stream.of(question), trail.hops().stream())
+                .mapToLong(each -> HeapBytes.of(each.argument().length))
+                .sum();
+        if (!tree.hold(call, encodedBytes)) {
             return;
         }
         // The replica that it goes to will call its callees again.
@@ -61,8 +70,13 @@ final class Moves {
         try {
             switch (conclusion.result()) {
                 case Failure thrown -> tree.fail(call, thrown);
-                case Result.Value value ->
-                    tree.finish(call, tree.convertResult(call, codec -> codec.fromBytes(value.bytes())));
+                case Result.Value value -> {
+                    long builtBefore = HeapAccount.builtOnThisThread();
+                    Object result = tree.convertResult(call, codec -> codec.fromBytes(value.bytes()));
+                    if (tree.holdBuiltSince(call, builtBefore)) {
+                        tree.finish(call, result);
+                    }
+                }
             }
         } catch (Refusal e) {
             chain.refuse(e.failure());

@@ -50,7 +50,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
     private final ChainState chain;
     private final CallTree tree;
     private final int depth;
-    private final Allowance allowance = new Allowance(0, 0);
+    private final Allowance allowance = new Allowance(0, 0, _ -> hold(0, false));
     private @Nullable ReadRun inner;
 
     // The rest is of the run that is under way.
@@ -403,11 +403,12 @@ final class ReadRun extends Run implements Read, Call.Asker {
     }
 
     /**
-     * Counts the most that any run has kept: its rows, and all that it made, since that may be in its callees' arguments
-     * or its result. Returns false if the chain was refused.
+     * Counts the most that any run has kept: its rows and callees' values as they were decoded or copied, and all that it
+     * made, since that may be in its callees' arguments or its result. Returns false if the chain was refused.
      */
     private boolean hold(long allocatedBytes, boolean lastRun) {
-        long more = Math.max(0, rowHeapBytes + allocatedBytes - call.notes().runBytes);
+        long givenBytes = Math.max(rowHeapBytes, allowance.builtBytes());
+        long more = Math.max(0, givenBytes + allocatedBytes - call.notes().runBytes);
         if (!lastRun) {
             call.editNotes().runBytes += more;
         }
