@@ -52,7 +52,11 @@ public record Letter(
 
     /** The earliest time that its handler may see, since the receiver's group may be behind the sender's. */
     public long dueMicros() {
-        return callback != null || context.length == 0 ? 0 : new Decoder(context).varint();
+        return wasTimer() ? new Decoder(context).varint() : 0;
+    }
+
+    public boolean wasTimer() {
+        return callback == null && context.length > 0;
     }
 
     /** What its method must be. */

@@ -19,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -86,9 +85,9 @@ public final class Transaction implements WritableRows {
         return postings;
     }
 
-    /** Its postings, and the timers that it has set. */
-    public Stream<Posting> letters() {
-        return Stream.concat(postings.stream(), timed.stream());
+    /** The timers that it has set. */
+    public List<Posting> timers() {
+        return timed;
     }
 
     /** A row as it is by now. This counts as no read, and against no limit. */

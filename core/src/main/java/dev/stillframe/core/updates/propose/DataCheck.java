@@ -3,7 +3,6 @@ package dev.stillframe.core.updates.propose;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Candidates.Candidate;
-import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.state.Rows;
@@ -63,11 +62,10 @@ final class DataCheck {
             return List.of();
         }
         Rows logged = leading.ledger().tip().state();
-        // Under cluster version 2, a timer that cannot run would hold up its queue.
-        boolean rollback = cut.run().regime().version() >= Version.THIRD && PastReleases.includes(logged, release);
         Reread.Verdict verdict = leading.ledger().tip().stamp() < known.fromStamp()
                 ? null
-                : rereads.verdict(logged, deployed, next, known.fromStamp(), rollback);
+                : rereads.verdict(
+                        logged, deployed, next, known.fromStamp(), cut.run().regime());
         if (verdict == null || (verdict.mayPass() && cut.stamp() < known.fromStamp() + DRAIN_MICROS)) {
             return null;
         }

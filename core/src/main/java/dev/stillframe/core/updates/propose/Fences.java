@@ -70,6 +70,7 @@ final class Fences {
                             release,
                             _ -> new Readability(
                                     cut.run().state(),
+                                    cut.run().regime(),
                                     shard.placement(),
                                     code.with(cut.run().catalog().homes()),
                                     limits))
@@ -98,7 +99,8 @@ final class Fences {
                 tryRow(next, heir, key, transaction.peek(key));
             }
         }
-        transaction.letters().forEach(posting -> next.tryLetter(posting.channel(), posting.letter()));
+        transaction.postings().forEach(posting -> next.tryLetter(posting.channel(), posting.letter()));
+        transaction.timers().forEach(timer -> next.tryKept(timer.channel(), timer.letter()));
         Letter answer =
                 handled == null ? null : handled.letter().answer(shard.service().name(), result);
         if (handled != null && answer != null) {

@@ -11,11 +11,13 @@ import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Entry;
@@ -42,12 +44,16 @@ final class Readability {
     private final Limits limits;
     private final Homes homes;
     private final boolean rollback;
+
+    /** Under cluster version 2, a message that cannot run holds up its queue instead. */
+    private final boolean keepsUnreadable;
+
     private final Function<String, TypeHistory> historyOf;
     private final Map<String, Shard> shards;
     private final Map<String, String> obstacles = new LinkedHashMap<>();
     private long steps;
 
-    Readability(Rows state, @Nullable Placement deployed, Placement next, Limits limits) {
+    Readability(Rows state, Regime regime, @Nullable Placement deployed, Placement next, Limits limits) {
         Program running = deployed == null ? null : deployed.program();
         String application = next.release().application();
         Map<String, TypeHistory> histories = new HashMap<>();
@@ -56,6 +62,7 @@ final class Readability {
         this.shards = next.shards().collect(Collectors.toMap(Shard::name, shard -> shard));
         this.limits = limits;
         this.rollback = PastReleases.includes(state, next.release());
+        this.keepsUnreadable = regime.version() >= Version.THIRD;
         this.historyOf =
                 service -> histories.computeIfAbsent(service, _ -> PastTypes.of(state, application, service, running));
     }
@@ -66,6 +73,7 @@ final class Readability {
         this.shards = other.shards;
         this.limits = other.limits;
         this.rollback = other.rollback;
+        this.keepsUnreadable = other.keepsUnreadable;
         this.historyOf = other.historyOf;
     }
 
@@ -127,8 +135,17 @@ final class Readability {
         }
     }
 
+    /** A timer or a failed message, which a rollback may leave for the version that can read it. */
+    void tryKept(Channel channel, Letter letter) {
+        if (rollback && keepsUnreadable) {
+            tryTypesOf(channel, letter);
+        } else {
+            tryLetter(channel, letter);
+        }
+    }
+
     /** Only whether it would run with other values than were sent. It may still fail to run. */
-    void tryTypesOf(Channel channel, Letter letter) {
+    private void tryTypesOf(Channel channel, Letter letter) {
         byte[] outcome = letter.reply() instanceof Result.Value(byte[] value) ? value : null;
         ServiceMethod handler =
                 tryTypes(shard(channel.to()), letter.method(), letter.kind(), letter.argument(), outcome);

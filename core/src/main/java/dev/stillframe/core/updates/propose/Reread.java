@@ -11,6 +11,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -42,7 +43,6 @@ final class Reread {
     record Verdict(List<String> obstacles, boolean mayPass) {}
 
     private final Rows state;
-    private final boolean rollback;
     private final List<String> dropped;
     private final Readability lasting;
     private final Readability queued;
@@ -52,16 +52,14 @@ final class Reread {
 
     private Iterator<Runnable> current = Collections.emptyIterator();
 
-    /** @param rollback whether timers and failed messages may be unreadable, and so wait for the version that can read them */
-    Reread(Rows state, @Nullable Placement deployed, Placement next, Limits limits, boolean rollback) {
+    Reread(Rows state, @Nullable Placement deployed, Placement next, Limits limits, Regime regime) {
         Program running = deployed == null ? null : deployed.program();
         this.state = state;
-        this.rollback = rollback;
         this.dropped = Leftovers.of(state).services().stream()
                 .filter(Leftovers.Service::dropped)
                 .map(Leftovers.Service::name)
                 .toList();
-        this.lasting = new Readability(state, deployed, next, limits);
+        this.lasting = new Readability(state, regime, deployed, next, limits);
         this.queued = lasting.anew();
         doubtfulTables(running, next)
                 .forEach(table ->
@@ -131,7 +129,11 @@ final class Reread {
                 if (letter.callback() != null) {
                     queued.requireNoneOf(dropped, channel.from());
                 }
-                queued.tryLetter(channel, letter);
+                if (letter.wasTimer()) {
+                    queued.tryKept(channel, letter);
+                } else {
+                    queued.tryLetter(channel, letter);
+                }
             }));
         }
     }
@@ -150,10 +152,6 @@ final class Reread {
 
     private void tryLasting(Channel channel, Letter letter) {
         lasting.requireNoneOf(dropped, channel.to());
-        if (rollback) {
-            lasting.tryTypesOf(channel, letter);
-        } else {
-            lasting.tryLetter(channel, letter);
-        }
+        lasting.tryKept(channel, letter);
     }
 }

@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
@@ -43,7 +44,7 @@ final class Rereads {
      * @param fencedAt since when nothing unreadable has been added to them. A verdict from behind another fence is void
      */
     Reread.@Nullable Verdict verdict(
-            Rows snapshot, @Nullable Placement deployed, Placement next, long fencedAt, boolean rollback) {
+            Rows snapshot, @Nullable Placement deployed, Placement next, long fencedAt, Regime regime) {
         String application = next.release().application();
         Release running = deployed == null ? null : deployed.release();
         Progress progress = byApplication.get(application);
@@ -63,7 +64,7 @@ final class Rereads {
         node.host()
                 .bulkWorker()
                 .submit(
-                        () -> new Reread(snapshot, deployed, next, node.limits(), rollback),
+                        () -> new Reread(snapshot, deployed, next, node.limits(), regime),
                         reread -> advance(reread, started));
         return null;
     }
