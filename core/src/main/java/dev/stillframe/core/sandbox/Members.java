@@ -24,9 +24,15 @@ final class Members {
 
     private final Classes classes;
     private final Map<String, Treatment> known = new HashMap<>();
+    private boolean usesNewer;
 
     Members(Classes classes) {
         this.classes = classes;
+    }
+
+    /** Whether it has been asked about a member that release 0.2.0 refuses. */
+    boolean usesNewer() {
+        return usesNewer;
     }
 
     Treatment of(MethodInsnNode call) {
@@ -60,13 +66,19 @@ final class Members {
                     ? UNLISTED
                     : MISSING;
         }
-        boolean inherits = !name.startsWith("<") && (own || AllowList.RULES.admits(start));
+        boolean listed = own || AllowList.RULES.admits(start);
+        // Any of the JDK's exceptions may be caught, and then has the members of those that are listed.
+        boolean inherits =
+                !name.startsWith("<") && (listed || classes.ancestry(start).contains("java/lang/Throwable"));
         for (String type : inherits ? classes.ancestry(start) : List.of(start)) {
             if (declares(type, name, descriptor)) {
                 return Treatment.UNCHANGED;
             }
             Treatment treatment = AllowList.RULES.find(type, name, descriptor, () -> covers(type, name, descriptor));
             if (treatment != null) {
+                usesNewer |= !listed
+                        || (own && treatment instanceof Treatment.Replaced)
+                        || NewerClasses.include(type, name, descriptor);
                 return treatment;
             }
         }

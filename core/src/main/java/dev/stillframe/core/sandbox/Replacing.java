@@ -22,14 +22,17 @@ final class Replacing {
 
     static void apply(MethodNode method, int firstSpare, MethodInsnNode call, Treatment.Replaced replaced) {
         Method target = find(call, replaced);
-        if (!takes(target, call)) {
+        if (target.isVarArgs() && !takes(target, call)) {
             method.instructions.insertBefore(call, pack(method, firstSpare, Operands.of(call)));
         }
         method.instructions.set(
                 call, callGuest(replaced.guestClass(), replaced.method(), Type.getMethodDescriptor(target)));
     }
 
-    /** The overload with the call's own parameters, or else one that takes them all in an array. */
+    /**
+     * The overload with the call's own parameters, or else one that takes them all in an array, or else the one for the
+     * class from which the receiver inherits the method.
+     */
     static Method find(MethodInsnNode call, Treatment.Replaced replaced) {
         List<Method> overloads = Arrays.stream(guest(replaced.guestClass()).getMethods())
                 .filter(method -> method.getName().equals(replaced.method()))
@@ -38,19 +41,26 @@ final class Replacing {
                 .filter(method -> takes(method, call))
                 .findFirst()
                 .or(() -> overloads.stream().filter(Method::isVarArgs).findFirst())
+                .or(() -> overloads.stream()
+                        .filter(method -> takesArguments(method, call))
+                        .findFirst())
                 .orElseThrow(() -> new IllegalArgumentException("nothing replaces " + call.name + call.desc));
     }
 
     private static boolean takes(Method replacement, MethodInsnNode call) {
+        return takesArguments(replacement, call)
+                && (call.getOpcode() == Opcodes.INVOKESTATIC
+                        || List.of(call.owner, Bytecode.OBJECT)
+                                .contains(Type.getArgumentTypes(replacement)[0].getInternalName()));
+    }
+
+    private static boolean takesArguments(Method replacement, MethodInsnNode call) {
         List<Type> parameters = List.of(Type.getArgumentTypes(replacement));
         List<Type> arguments = List.of(Type.getArgumentTypes(call.desc));
         int receivers = call.getOpcode() == Opcodes.INVOKESTATIC ? 0 : 1;
         return Modifier.isStatic(replacement.getModifiers())
                 && parameters.size() == receivers + arguments.size()
-                && parameters.subList(receivers, parameters.size()).equals(arguments)
-                && (receivers == 0
-                        || parameters.getFirst().getInternalName().equals(call.owner)
-                        || parameters.getFirst().getInternalName().equals(Bytecode.OBJECT));
+                && parameters.subList(receivers, parameters.size()).equals(arguments);
     }
 
     private static InsnList pack(MethodNode method, int firstSpare, List<Type> types) {

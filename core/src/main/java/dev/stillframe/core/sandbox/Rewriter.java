@@ -14,17 +14,23 @@ final class Rewriter {
     private final Classes classes;
     private final Problems problems;
     private final MethodReferences references;
+    private final Members members;
 
     Rewriter(Classes classes, Problems problems) {
         this.classes = classes;
         this.problems = problems;
         this.references = new MethodReferences(problems);
+        this.members = new Members(classes);
+    }
+
+    /** After {@link #rewrite}: whether the classes use members that release 0.2.0 refuses. */
+    boolean usesNewerMembers() {
+        return members.usesNewer();
     }
 
     /** The class files to load, by internal name. They mean nothing if there were problems. */
     Map<String, byte[]> rewrite() {
         Map<String, byte[]> files = new HashMap<>();
-        var members = new Members(classes);
         forEachClass(new Checker(classes, members, problems)::check);
         forEachClass(references::rewrite);
         if (problems.any()) {

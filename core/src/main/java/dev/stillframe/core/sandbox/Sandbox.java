@@ -91,9 +91,10 @@ public final class Sandbox {
                     rewriter.links(),
                     constructing,
                     lookups,
-                    files.entrySet().stream()
-                            .anyMatch(file ->
-                                    reached.get(file.getKey()) != null && NewerClasses.areNamedIn(file.getValue())));
+                    rewriter.usesNewerMembers()
+                            || files.entrySet().stream()
+                                    .anyMatch(file -> reached.get(file.getKey()) != null
+                                            && NewerClasses.areNamedIn(file.getValue())));
         } catch (ReflectiveOperationException | LinkageError e) {
             problems.add("the jar", "cannot be loaded: " + e);
             return null;

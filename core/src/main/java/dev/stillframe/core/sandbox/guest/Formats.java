@@ -1,7 +1,13 @@
 package dev.stillframe.core.sandbox.guest;
 
 import dev.stillframe.core.sandbox.Meter;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.time.temporal.TemporalQuery;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
@@ -59,6 +65,22 @@ public final class Formats {
     public static DateTimeFormatter ofPattern(String pattern, Locale locale) {
         Meter.charge((long) SPECIFIER_STEPS * pattern.length(), (long) SPECIFIER_STEPS * pattern.length());
         return DateTimeFormatter.ofPattern(pattern, locale);
+    }
+
+    /** What is parsed with a named zone would answer by that zone's rules, which differ between JDKs. */
+    public static TemporalAccessor parse(DateTimeFormatter formatter, CharSequence text) {
+        Meter.charge(SPECIFIER_STEPS * (1L + text.length()), SPECIFIER_STEPS * (1L + text.length()));
+        TemporalAccessor parsed = formatter.parse(text);
+        ZoneId zone = parsed.query(TemporalQueries.zoneId());
+        if (zone != null && !(zone instanceof ZoneOffset)) {
+            throw new DateTimeParseException("a time zone's name is not allowed; use an offset", text, 0);
+        }
+        return parsed;
+    }
+
+    public static <T> T parse(DateTimeFormatter formatter, CharSequence text, TemporalQuery<T> query) {
+        parse(formatter, text);
+        return formatter.parse(text, query);
     }
 
     /** Pays for each specifier, and spells out {@code %n}. */

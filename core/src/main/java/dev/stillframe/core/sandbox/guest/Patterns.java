@@ -1,7 +1,11 @@
 package dev.stillframe.core.sandbox.guest;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.Resource;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -71,11 +75,24 @@ public final class Patterns {
         return Strings.piece(matcher.replaceFirst(replacement));
     }
 
+    public static String replaceAll(Matcher matcher, Function<MatchResult, String> replacer) {
+        return Strings.piece(matcher.replaceAll(match -> Strings.piece(requireNonNull(replacer.apply(match)))));
+    }
+
+    public static String replaceFirst(Matcher matcher, Function<MatchResult, String> replacer) {
+        return Strings.piece(matcher.replaceFirst(replacer));
+    }
+
+    /** A parenthesis after a backslash closes no group. */
+    private static boolean mayRepeatAGroup(String regex) {
+        String plain = regex.replace("\\\\", "x").replace("\\)", "x");
+        return plain.contains(")*") || plain.contains(")+") || plain.contains("){");
+    }
+
     private static CharSequence counted(Pattern pattern, CharSequence input) {
         String regex = pattern.pattern();
         Meter.charge(regex.length(), MATCHER_BYTES);
-        if (input.length() > MAX_CHARS_FOR_REPEATED_GROUPS
-                && (regex.contains(")*") || regex.contains(")+") || regex.contains("){"))) {
+        if (input.length() > MAX_CHARS_FOR_REPEATED_GROUPS && mayRepeatAGroup(regex)) {
             throw Meter.current().exceed(Resource.STACK);
         }
         return new Counted(input instanceof String text ? text : Strings.piece(input));

@@ -4,6 +4,7 @@ import dev.stillframe.api.Outcome;
 import dev.stillframe.api.Row;
 import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.Sandbox;
+import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -39,6 +40,12 @@ public final class Values {
         }
     };
 
+    /** The records whose {@code ==} is under way on this thread, innermost first. */
+    private record Compared(
+            Object first, @Nullable Object second, @Nullable Compared outer) {}
+
+    private static final ThreadLocal<@Nullable Compared> COMPARED = new ThreadLocal<>();
+
     private Values() {}
 
     /** Whether two equal values are one object depends on JVM flags and on the platform's caches. */
@@ -49,9 +56,28 @@ public final class Values {
                 || isPlain(first)
                 || (isReadOnly(first) && isReadOnly(second))) {
             Costs.compare(first);
-            return Objects.equals(first, second);
+            return first instanceof Composite record ? sameRecord(record, second) : Objects.equals(first, second);
         }
         return first == second;
+    }
+
+    /** A record's own {@code equals} may use {@code ==} on the very pair that it is asked about. Then their fields decide. */
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean sameRecord(Composite first, @Nullable Object second) {
+        Compared outer = COMPARED.get();
+        for (Compared open = outer; open != null; open = open.outer()) {
+            if (open.first() == first && open.second() == second) {
+                return second instanceof Composite other
+                        && other.getClass() == first.getClass()
+                        && Arrays.equals(first.sandboxComponents(), other.sandboxComponents());
+            }
+        }
+        COMPARED.set(new Compared(first, second, outer));
+        try {
+            return Objects.equals(first, second);
+        } finally {
+            COMPARED.set(outer);
+        }
     }
 
     public static int hashCode(Object receiver) {
@@ -108,6 +134,23 @@ public final class Values {
 
     public static String textAll(@Nullable Object @Nullable [] values) {
         return text(values == null ? null : Arrays.asList(values));
+    }
+
+    public static String textDeep(@Nullable Object @Nullable [] values) {
+        return deep(values);
+    }
+
+    private static String deep(@Nullable Object value) {
+        if (value == null || !value.getClass().isArray()) {
+            return text(value);
+        }
+        int frames = Meter.current().enter(Array.getLength(value), 0, 1);
+        var text = new StringJoiner(", ", "[", "]");
+        for (int i = 0; i < Array.getLength(value); i++) {
+            Strings.add(text, deep(Array.get(value, i)));
+        }
+        Meter.current().frames = frames;
+        return text.toString();
     }
 
     public static String textRecord(Object record, String names) {
