@@ -133,6 +133,14 @@ public final class Replica {
                 && voter().ledger.tip().header().format() > 1;
     }
 
+    /** Why it has no state to give a new group, as during a replay or a rebuild, or null if it has one. */
+    public @Nullable Failure whyNoFounding() {
+        return voter().replication.applier.mayServe()
+                ? null
+                : new Failure(
+                        Code.UNAVAILABLE, node.topology().nodeName(node.self()) + " is still recovering its state");
+    }
+
     /** What a new group starts with. */
     public byte[] founding() {
         return Founding.of(voter().ledger.certified());
@@ -197,6 +205,11 @@ public final class Replica {
 
     /** Gives a group that has just been added the applications that this node's group runs. */
     public void equip(int group, Consumer<Response> done) {
+        Failure recovering = whyNoFounding();
+        if (recovering != null) {
+            done.accept(recovering);
+            return;
+        }
         node.timers().refresh();
         new Deployer(node, protocols.submissions, protocols.tokens)
                 .equip(group, () -> voter().ledger.certified().state(), done);

@@ -13,6 +13,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.updates.submit.Command;
@@ -73,11 +74,7 @@ public final class AdminRoutes {
             case "/v1/admin/epoch" -> proposeEpoch(head);
             case "/v1/admin/roster" ->
                 post(head, new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
-            case "/v1/admin/founding" ->
-                ofVoter(get(
-                        head,
-                        (_, done) -> replica.run(
-                                it -> done.accept(new Reply(200, "application/octet-stream", it.founding())))));
+            case "/v1/admin/founding" -> ofVoter(get(head, (_, done) -> replica.run(it -> done.accept(founding(it)))));
             case "/v1/admin/force-election" ->
                 ofVoter(post(head, Route.withSmallBody((_, done) -> forceElection(done))));
             case "/v1/admin/faults" -> post(head, Route.withSmallBody((body, done) -> done.accept(inject(body))));
@@ -98,6 +95,13 @@ public final class AdminRoutes {
                 head,
                 (_, done) -> replica.run(it -> it.log(
                         from, LOG_PAGE_BYTES, lines -> done.accept(new Reply(200, "application/x-ndjson", lines)))));
+    }
+
+    private static Reply founding(Replica replica) {
+        Failure recovering = replica.whyNoFounding();
+        return recovering != null
+                ? Reply.of(recovering)
+                : new Reply(200, "application/octet-stream", replica.founding());
     }
 
     private Route equip(HttpRequest head) {
