@@ -38,6 +38,15 @@ public final class Memory {
 
     private static final long SMALL_CALL_BYTES = 256 << 10;
 
+    /**
+     * How often a jar or a reply is on one node's heap at once, at worst: as it came, in the block's two parts, the state, the
+     * log entry, the proposal, and the buffers that grow to encode those and send them.
+     */
+    private static final int COPIES_IN_A_BLOCK = 12;
+
+    /** Those of them that {@link Holder#OUTGOING} counts. */
+    private static final int COPIES_OUTGOING = 3;
+
     /** What takes from the room. */
     public enum Holder {
         CHAINS,
@@ -46,6 +55,8 @@ public final class Memory {
         SUBMISSIONS,
         EARLY_COMMANDS,
         JOBS,
+        /** A leader's blocks that are not in its log yet, and the replies that it holds. */
+        OUTGOING,
         PROOFS,
         /** What is logged and overwritten while a checkpoint is being saved. */
         CHECKPOINT,
@@ -54,14 +65,17 @@ public final class Memory {
     }
 
     private final Owner owner = Owner.current();
+    private final long heapBytes;
     private final long besideStateBytes;
     private final long mostHttpBytes;
     private final long[] held = new long[Holder.values().length];
     private long heldBytes;
     private long roomBytes;
+    private long stateBytes;
     private long codeBytes;
 
     public Memory(Settings settings) {
+        heapBytes = settings.heapBytes();
         besideStateBytes = settings.heapBytes() - standingBytes(settings);
         mostHttpBytes = Math.max(LEAST_HTTP_BYTES, settings.heapBytes() / 8);
         roomBytes = besideStateBytes;
@@ -87,6 +101,7 @@ public final class Memory {
 
     public void stateTakes(long bytes) {
         owner.check();
+        stateBytes = bytes;
         roomBytes = besideStateBytes - bytes;
     }
 
@@ -109,6 +124,13 @@ public final class Memory {
     public boolean hasRoom(long moreBytes) {
         owner.check();
         return heldBytes + moreBytes <= largeBytes();
+    }
+
+    /** The largest jar or reply that can go through a block now. That takes a moment, for which it borrows the standing shares. */
+    public long mostCarriedBytes() {
+        long carriedBytes = held[Holder.OUTGOING.ordinal()] / COPIES_OUTGOING * COPIES_IN_A_BLOCK;
+        long spareBytes = heapBytes - stateBytes - codeBytes - pinnedBytes() - carriedBytes;
+        return Math.max(SMALL_CALL_BYTES, spareBytes / COPIES_IN_A_BLOCK);
     }
 
     public static boolean isSmall(long callBytes) {

@@ -86,7 +86,7 @@ public final class Arguments {
         try {
             return shard.program().metered(Budget.of(limits).allowance(), work);
         } catch (OverBudget e) {
-            throw new Refusal(Budget.over(Limit.STEPS, limits, "a record of " + shard.name()));
+            throw new Refusal(Budget.over(e.exceeded(), limits, "a record of " + shard.name()));
         } catch (UnknownNameException e) {
             throw new Refusal(ofAnotherRelease(e));
         } catch (Throwable e) {

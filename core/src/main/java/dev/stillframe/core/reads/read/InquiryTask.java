@@ -2,15 +2,18 @@ package dev.stillframe.core.reads.read;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.reads.chain.Chain;
 import dev.stillframe.core.reads.chain.Conclusion;
 import dev.stillframe.core.reads.chain.Extras;
+import dev.stillframe.core.reads.chain.Footprint;
 import dev.stillframe.core.reads.chain.OwnReadings;
 import dev.stillframe.core.reads.chain.Question;
 import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +30,7 @@ final class InquiryTask extends Task {
     private final List<@Nullable Chain> chains = new ArrayList<>();
     private final @Nullable Conclusion[] conclusions;
     private final OwnReadings ownReadings = new OwnReadings();
+    private final Footprint.Share answerMemory;
     private long answerBytes;
     private int concluded;
 
@@ -39,6 +43,7 @@ final class InquiryTask extends Task {
     InquiryTask(Lane lane, OpenRead read, Inquiry inquiry) {
         super(lane, read);
         this.inquiry = inquiry;
+        this.answerMemory = lane.reads.footprint.share();
         this.conclusions = new Conclusion[inquiry.questions().size()];
     }
 
@@ -108,6 +113,8 @@ final class InquiryTask extends Task {
             String why = "the answers that " + inquiry.trail().hops().getFirst() + " read come to more than "
                     + MOST_ANSWER_VALUES + " times " + limits.describe(Limit.VALUE_BYTES);
             refuse(new Failure(Code.OVER_BUDGET, why));
+        } else if (!answerMemory.add(HeapBytes.of(conclusion.result().size()))) {
+            refuse(answerMemory.full(inquiry.questions().get(index).toString()));
         }
     }
 
@@ -147,6 +154,8 @@ final class InquiryTask extends Task {
     void release() {
         waiting().forEach(Chain::close);
         Collections.fill(chains, null);
+        Arrays.fill(conclusions, null);
+        answerMemory.release();
     }
 
     private Stream<Chain> waiting() {

@@ -78,6 +78,7 @@ public final class BlockRun {
     private long ids;
     private int updates;
     private long addedBytes;
+    private long effectBytes;
 
     /** {@code catalog} is the code of the previous state. The items of {@code opening} are not applied. */
     public BlockRun(Settings settings, AppliedBlock previous, long term, Commands opening, Catalog catalog) {
@@ -136,7 +137,7 @@ public final class BlockRun {
 
     /** About the most that the state takes by now. */
     public long stateBytes() {
-        return base.bytes() + addedBytes + HeapBytes.of(effects.size());
+        return base.bytes() + addedBytes + HeapBytes.of(effectBytes);
     }
 
     /** About what a space took before this block. */
@@ -147,7 +148,7 @@ public final class BlockRun {
 
     /** What one more reply would add to {@link #stateBytes}. A block's replies share a row, which may come to need whole pages. */
     public long growthByReply(int bytes) {
-        return HeapBytes.of((long) effects.size() + bytes) - HeapBytes.of(effects.size());
+        return HeapBytes.of(effectBytes + bytes) - HeapBytes.of(effectBytes);
     }
 
     public Regime regime() {
@@ -189,7 +190,7 @@ public final class BlockRun {
 
     /** About the most that its updates have added to the state so far: rows, messages and receipts. */
     public long addedBytes() {
-        return addedBytes + effects.size();
+        return addedBytes + effectBytes;
     }
 
     /** Runs an update on the state so far, and changes nothing. */
@@ -239,6 +240,7 @@ public final class BlockRun {
             case Item.Prune prune -> prune.channel().prune(draft, prune.upTo());
             case Item.Install install -> {
                 Jars.store(draft, install.release(), install.jar());
+                addedBytes += install.jar().length;
                 Item.write(new Item.Install(install.release(), new byte[0]), shown);
             }
             case Item.Retire retire -> PastReleases.retireFor(draft, retire.next());
@@ -297,9 +299,13 @@ public final class BlockRun {
         checks = updates < checks.length ? checks : Arrays.copyOf(checks, 2 * updates);
         checks[updates++] = execution == null ? 0 : execution.check();
         Effect effect = new Effect(result, sent);
-        effect.write(effects);
+        if (opening.format() == 1) {
+            effect.write(effects);
+        }
         Item.write(item.with(item.inputs().shown()), shown);
+        int before = shown.size();
         effect.write(shown);
+        effectBytes += shown.size() - before;
         return effect;
     }
 

@@ -55,6 +55,9 @@ final class UpdateRun extends Run implements Update {
     /** Its block must cross a link in one batch. The default limit on allocation allows no more either. */
     private static final long MOST_LOGGED_BYTES = 64 << 20;
 
+    /** For the rows and answers that it decodes. A node runs one update at a time. */
+    private static final int HEAP_PERCENT = 20;
+
     private final Task task;
     private final Transaction transaction;
     private final KeptFields kept;
@@ -66,6 +69,7 @@ final class UpdateRun extends Run implements Update {
     private final Regime regime;
     private final long mostAddedBytes;
     private final long mostJsonBytes;
+    private final long mostBuiltBytes;
     private @Nullable Failure refusal;
     private boolean unanswered;
     private long asked;
@@ -89,6 +93,7 @@ final class UpdateRun extends Run implements Update {
         this.topology = settings.topology();
         this.limits = limits;
         this.regime = regime;
+        this.mostBuiltBytes = settings.heapBytes() / 100 * HEAP_PERCENT;
         // A replay's limit on values is so high that its own heap has no say.
         this.mostAddedBytes = Math.max(
                 settings.heapShareBytes(Limit.WRITE_HEAP_PERCENT),
@@ -98,7 +103,7 @@ final class UpdateRun extends Run implements Update {
     }
 
     Execution run() {
-        Allowance allowance = Budget.of(limits).allowance();
+        Allowance allowance = Budget.of(limits).allowance().withHeap(mostBuiltBytes);
         Result result = null;
         try {
             Object value = method.run(this, task.invocation().argument(), task.outcome(), allowance);

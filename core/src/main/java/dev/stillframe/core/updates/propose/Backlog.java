@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.wire.HeapBytes;
 
 /** The bytes that a leader's waiting jobs hold. Each sender bounds its own, but a leader has many senders. */
 final class Backlog {
@@ -17,6 +18,9 @@ final class Backlog {
     private final Memory memory;
     private long bytes;
     private boolean closed;
+
+    /** The largest jar or reply that the next block may take. The service worker reads it. */
+    private volatile long mostCarriedBytes;
 
     Backlog(Settings settings, Memory memory) {
         this.memory = memory;
@@ -46,9 +50,21 @@ final class Backlog {
         }
     }
 
+    /** Takes a count of what has left the jobs, and is on its way into the log or back to its senders. */
+    void recountOutgoing(long outgoingBytes) {
+        memory.holds(Memory.Holder.OUTGOING, outgoingBytes);
+        mostCarriedBytes = memory.mostCarriedBytes();
+    }
+
+    /** Whether the block that is being cut has room for a jar or a reply, and all the copies that are made of it. */
+    boolean mayCarry(long valueBytes) {
+        return HeapBytes.of(valueBytes) <= mostCarriedBytes;
+    }
+
     /** Gives back its room for good, though answers may still arrive for jobs that were dropped. */
     void close() {
         recount(0);
+        recountOutgoing(0);
         closed = true;
     }
 }

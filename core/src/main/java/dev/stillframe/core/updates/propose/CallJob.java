@@ -200,6 +200,14 @@ final class CallJob implements Job {
     }
 
     private boolean replay(Cut cut, Receipt receipt) throws Refusal {
+        if (!leading.backlog().mayCarry(receipt.result().size())) {
+            if (ticket.deadlineAt() <= node.now()) {
+                throw new Refusal(
+                        Code.OUTCOME_UNKNOWN,
+                        "the leader has no memory to send its long reply again: retry with the same idempotency key");
+            }
+            return false;
+        }
         // An upgrade may change how one text is understood, and a client may type one value in several ways.
         if (request.idempotencyKey() != null && !receipt.fingerprint().wasTypedAs(request)) {
             Parsed call = parse(cut);

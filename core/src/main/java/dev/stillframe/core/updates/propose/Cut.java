@@ -84,6 +84,10 @@ final class Cut {
     private Guard guard = new Guard();
     private long fullAt;
     private long steps;
+
+    /** Of its updates' answers and replies, which it keeps until it is logged. */
+    private long keptBytes;
+
     private int updates;
     private long wantedSeal;
     private boolean wanted;
@@ -203,6 +207,7 @@ final class Cut {
                 || node.host().monotonicMicros() >= fullAt
                 || updates >= FULL_UPDATES
                 || run.shownBytes() >= FULL_BYTES
+                || keptBytes >= FULL_BYTES
                 || steps >= FULL_STEPS
                 || run.addedBytes() >= FULL_ADDED_BYTES;
     }
@@ -272,6 +277,9 @@ final class Cut {
         if (execution != null) {
             show(execution.logged());
         }
+        for (Result answer : item.inputs().answers()) {
+            keptBytes += answer.size();
+        }
         Effect effect = run.commit(item, execution);
         String shard = item.subject().shard();
         whenLogged(() -> node.counters().updated(shard));
@@ -300,6 +308,7 @@ final class Cut {
         };
         var place = new Settled.Place(receipt.group(), receipt.height(), receipt.reads());
         wantSeal(receipt.stamp());
+        keptBytes += receipt.result().size();
         whenLogged(() -> leading.replies().hold(ticket, receipt.stamp(), response, place));
     }
 
@@ -359,6 +368,15 @@ final class Cut {
     @Nullable
     Product product() {
         return product;
+    }
+
+    /** What it keeps until it is logged. Ask only once it has run. */
+    long heldBytes() {
+        if (product == null) {
+            return keptBytes;
+        }
+        Proposal proposal = product.proposal();
+        return keptBytes + product.payload().length + (proposal == null ? 0 : proposal.commands().length);
     }
 
     void ran() {

@@ -17,6 +17,7 @@ import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.submit.Command;
 import java.util.List;
@@ -51,6 +52,12 @@ final class DeployJob implements Job {
     public boolean attempt(Cut cut) {
         if (jar != null) {
             byte[] installed = jar;
+            try {
+                Room.checkJar(leading, cut, release, installed);
+            } catch (Refusal e) {
+                cut.refuse(ticket, e.failure());
+                return true;
+            }
             cut.add(new Item.Install(release, installed));
             cut.whenDiscarded(() -> jar = installed);
             cut.want();

@@ -80,12 +80,10 @@ final class Pipeline {
     /** Takes a cut that has run. One that made no block still has replies, which rest on the state before it. */
     void add(Cut cut, boolean crowded) {
         cuts.add(cut);
+        bytes += cut.heldBytes();
         Cut.Product product = cut.product();
-        if (product != null) {
-            bytes += product.payload().length;
-            if (product.proposal() != null && !spoilt) {
-                panel.ask(product.proposal(), crowded);
-            }
+        if (product != null && product.proposal() != null && !spoilt) {
+            panel.ask(product.proposal(), crowded);
         }
     }
 
@@ -93,11 +91,13 @@ final class Pipeline {
         panel.receive(replica, finding);
     }
 
-    /** Logs the cuts that are ready. */
+    /** Logs the cuts that are ready, and counts what the rest hold. Call it before each cut. */
     void advance() {
         while (!spoilt && !cuts.isEmpty() && log(cuts.element())) {
+            bytes -= cuts.element().heldBytes();
             cuts.remove().logged();
         }
+        leading.backlog().recountOutgoing(bytes + leading.replies().heldBytes());
     }
 
     /** The cuts that must be done again, newest first. Call it only while no cut is running. */
@@ -129,7 +129,7 @@ final class Pipeline {
             return false;
         }
         reproduced = false;
-        bytes -= product.payload().length;
+
         raft.propose(product.payload());
         leading.replies().expire(cut.run().expiredUpTo());
         events.logged(product.finished(), product.payload().length);

@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -65,6 +66,7 @@ public final class Replies {
     private final PriorityQueue<Held> barriers = new PriorityQueue<>(BY_STAMP);
     private long forgottenUpTo;
     private int waitingCount;
+    private long heldBytes;
 
     /** {@code term} is the one that this node leads, or 0 if it has led none since it started. */
     public Replies(Node node, Leaders leaders, long term) {
@@ -134,6 +136,7 @@ public final class Replies {
         Taken command = takenFor(ticket);
         command.proposed = true;
         held.add(new Held(stamp, command, response, place));
+        heldBytes += bytesOf(response);
         if (place != null) {
             reading.note(ticket.forward().command(), place);
         }
@@ -153,6 +156,14 @@ public final class Replies {
         return waitingCount;
     }
 
+    long heldBytes() {
+        return heldBytes;
+    }
+
+    private static long bytesOf(Response response) {
+        return response instanceof Answer answer ? HeapBytes.of(answer.json().length) : 0;
+    }
+
     int heldCount() {
         return held.size();
     }
@@ -162,6 +173,7 @@ public final class Replies {
             release(barriers.remove());
         }
         while (!held.isEmpty() && hold.release(held.element().stamp())) {
+            heldBytes -= bytesOf(held.element().response());
             release(held.remove());
         }
     }
@@ -183,6 +195,7 @@ public final class Replies {
             }
         }
         held.clear();
+        heldBytes = 0;
         barriers.clear();
     }
 

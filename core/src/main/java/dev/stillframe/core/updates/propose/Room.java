@@ -4,13 +4,17 @@ import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.ledger.StateKeys.Space;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.Transaction;
+import dev.stillframe.core.updates.submit.Deployer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +56,10 @@ final class Room {
     }
 
     static void checkCall(Leading leading, Cut cut, Trial.Ready ready) throws Refusal {
+        if (!leading.backlog()
+                .mayCarry(Objects.requireNonNull(ready.execution().result()).size())) {
+            throw new Refusal(Code.OVERLOADED, "the leader has no memory for so long a reply now");
+        }
         checkMemory(leading, cut, ready, true, CLIENT_RESERVE, 0);
         checkQueues(leading, cut, ready, Sender.CLIENT);
     }
@@ -62,10 +70,31 @@ final class Room {
         checkMemory(leading, cut, ready, letter.callback() != null, HANDLER_RESERVE, inTheWay ? HANDLER_RESERVE : 0);
     }
 
+    /** A small jar always has room, so that a full group can be given the code that empties it. */
+    static void checkJar(Leading leading, Cut cut, Release release, byte[] jar) throws Refusal {
+        String group = Topology.groupName(leading.node().group());
+        if (!leading.backlog().mayCarry(jar.length)) {
+            throw new Refusal(Deployer.noMemoryFor(jar, "the leader of " + group));
+        }
+        if (!Memory.isSmall(jar.length)
+                && Jars.find(cut.run().state(), release) == null
+                && !isWithinReserve(leading, cut, HeapBytes.of(jar.length))) {
+            throw new Refusal(
+                    Code.OVERLOADED,
+                    group + " is at its memory limit ("
+                            + leading.node().limits().describe(Limit.STATE_HEAP_PERCENT)
+                            + "), and has no room to keep so large a jar");
+        }
+    }
+
     /** Whether failed messages may outgrow their share, as they do when an operator frees a queue. */
     static boolean admitsSkipped(Leading leading, Cut cut) {
+        return isWithinReserve(leading, cut, 0);
+    }
+
+    private static boolean isWithinReserve(Leading leading, Cut cut, long moreBytes) {
         long limit = leading.node().settings().heapShareBytes(Limit.STATE_HEAP_PERCENT);
-        return cut.run().stateBytes() < limit + limit / 100 * DELETE_RESERVE;
+        return cut.run().stateBytes() + moreBytes < limit + limit / 100 * DELETE_RESERVE;
     }
 
     static void checkQueues(Leading leading, Cut cut, Trial.Ready ready, Sender sender) throws Refusal {

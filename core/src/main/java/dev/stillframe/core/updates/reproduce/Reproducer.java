@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Reproducer {
     private static final int MOST_KEPT = 2 * Panel.MOST_UNDECIDED;
 
+    /** More than a leader leaves undecided, so it waits for none of those that are dropped. */
+    private static final long MOST_WAITING_BYTES = 32 << 20;
+
     /** A proposal that waits, runs, or has ended. */
     private static final class Case {
         final int leader;
@@ -75,10 +78,18 @@ public final class Reproducer {
             node.send(leader, known.ended.finding());
         } else if (known == null && proposal.term() == term) {
             cases.add(new Case(leader, proposal));
-            if (cases.size() > MOST_KEPT) {
+            while (cases.size() > MOST_KEPT || (cases.size() > 1 && waitingBytes() > MOST_WAITING_BYTES)) {
                 cases.removeFirst();
             }
         }
+    }
+
+    private long waitingBytes() {
+        long bytes = 0;
+        for (Case each : cases) {
+            bytes += each.waiting == null ? 0 : each.waiting.commands().length;
+        }
+        return bytes;
     }
 
     public boolean isOutvoted() {

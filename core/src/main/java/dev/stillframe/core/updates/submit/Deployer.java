@@ -4,6 +4,7 @@ import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Release;
@@ -46,10 +47,21 @@ public final class Deployer {
 
     private record Checked(@Nullable Release release, String problem) {}
 
+    public static Failure noMemoryFor(byte[] jar, String who) {
+        return new Failure(
+                Code.OVERLOADED,
+                who + " has no memory now to pass on a jar of " + (jar.length >> 10)
+                        + " KiB: try again, make the jar smaller, or give the nodes a larger heap");
+    }
+
     public void deploy(byte[] jar, int spread, ToIntFunction<String> spreadOf, Consumer<Response> done) {
         boolean same = spread == Release.SAME_SPREAD;
         if (!same && (spread < 1 || spread > Release.MAX_SPREAD)) {
             done.accept(new Failure(Code.BAD_REQUEST, "the spread must be from 1 to " + Release.MAX_SPREAD));
+            return;
+        }
+        if (HeapBytes.of(jar.length) > node.memory().mostCarriedBytes()) {
+            done.accept(noMemoryFor(jar, node.topology().nodeName(node.self())));
             return;
         }
         int version = node.topology().version();
