@@ -69,7 +69,15 @@ final class Applier {
 
     private long displacedBytes;
     private long bulkUntil;
+
+    /** The least height of a state from which the log of {@link #neededTerm}'s leader goes on. Another's may reach further back. */
     private long neededHeight;
+
+    private long neededTerm;
+
+    /** A state that takes the place of one that was let go must have at least this height. */
+    private long leastHeight;
+
     private boolean installing;
     private boolean diverged;
     private boolean emptied;
@@ -171,7 +179,8 @@ final class Applier {
     }
 
     void needCheckpoint(long height) {
-        neededHeight = Math.max(neededHeight, height);
+        neededHeight = raft.term() == neededTerm ? Math.max(neededHeight, height) : height;
+        neededTerm = raft.term();
     }
 
     /** Stops trusting this replica's state, and gets another from its peers. The log, term and vote stay. */
@@ -292,6 +301,11 @@ final class Applier {
             deposedUntil = node.now() + DEPOSED_MICROS;
             lastLeader = raft.leader();
         }
+        if (neededHeight > 0 && raft.leader() >= 0 && raft.term() != neededTerm && !transfer.isDownloading()) {
+            // The state may have gone with the last leader. This one will say if its own log is not enough.
+            neededHeight = 0;
+            reloadDue |= emptied && !diverged;
+        }
         if (reloadDue) {
             reload();
         } else if (!installing && (diverged || neededHeight > ledger.certified().height())) {
@@ -333,7 +347,7 @@ final class Applier {
         if (transfer.isDownloading()
                 && (diverged || neededHeight > raft.lastIndex())
                 && ledger.newestState().bytes() > node.settings().heapBytes() / 100 * KEPT_STATE_PERCENT) {
-            neededHeight = lowestUseful();
+            leastHeight = lowestAhead();
             empty();
         }
     }
@@ -380,7 +394,11 @@ final class Applier {
     }
 
     private long lowestUseful() {
-        return Math.max(neededHeight, ledger.certified().height() + (diverged ? 0 : 1));
+        return Math.max(neededHeight, Math.max(leastHeight, lowestAhead()));
+    }
+
+    private long lowestAhead() {
+        return ledger.certified().height() + (diverged ? 0 : 1);
     }
 
     private void startFrom(AppliedBlock block) {
@@ -389,6 +407,7 @@ final class Applier {
         installing = false;
         emptied = false;
         reloadDue = false;
+        leastHeight = 0;
         loggedBytes = 0;
         deploymentHeight = -1;
         rebuilt.run();
