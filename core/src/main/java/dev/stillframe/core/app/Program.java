@@ -7,10 +7,13 @@ import dev.stillframe.core.sandbox.Cancellations;
 import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.Sandbox;
 import dev.stillframe.core.sandbox.ShardNumbers;
+import java.lang.reflect.RecordComponent;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -144,6 +147,18 @@ public final class Program {
     /** Whether this version's constructors may make other values of stored bytes than another version's do. */
     public boolean mayAlter(Codec reader) {
         return Evolution.holdsRecord(reader, sandbox::altersArguments) || evolution.givesBytesToAConstructor(reader);
+    }
+
+    /** How constructors alter a shard key, by the path to each part that they do. {@code component} is the argument's, if any. */
+    Map<String, Set<String>> recipesOf(@Nullable RecordComponent component, Class<?> key) {
+        Map<String, Set<String>> recipes = new TreeMap<>();
+        if (component != null && !sandbox.recipeOf(component).isEmpty()) {
+            recipes.put("", sandbox.recipeOf(component));
+        }
+        for (RecordComponent part : key.isRecord() ? key.getRecordComponents() : new RecordComponent[0]) {
+            recipesOf(part, part.getType()).forEach((path, recipe) -> recipes.put(part.getName() + "." + path, recipe));
+        }
+        return recipes;
     }
 
     boolean mayRefuse(Codec reader, Codec other) {

@@ -16,7 +16,9 @@ import dev.stillframe.core.sandbox.Meter;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +37,7 @@ public final class ServiceMethod {
     }
 
     /** What picks the shard: a component of the argument, or the whole argument if the name is empty. */
-    record Key(String component, KeyCodec codec, boolean isWhole) {}
+    record Key(String component, KeyCodec codec, boolean isWhole, Map<String, Set<String>> recipes) {}
 
     private final ServiceType service;
 
@@ -76,7 +78,11 @@ public final class ServiceMethod {
         this.reply = codecs.of(signature.reply());
         this.key = keyType == null
                 ? null
-                : new Key(component == null ? "" : component.getName(), codecs.keyOf(keyType), component == null);
+                : new Key(
+                        component == null ? "" : component.getName(),
+                        codecs.keyOf(keyType),
+                        component == null,
+                        service.program().recipesOf(component, keyType));
         this.rowList = kind == Kind.UPDATE ? RowList.of(service, signature.argument()) : null;
         entry.attachment = this;
     }

@@ -90,6 +90,11 @@ final class Upgrade {
     private void compare(ServiceMethod old, ServiceMethod next) {
         if (old.service().isSharded() && !picksTheSameShard(old.key(), next.key())) {
             refuse(old, "has another shard key, so its calls would miss their rows");
+        } else if (!rollback && old.service().isSharded() && altersItsShardKeyOtherwise(old, next)) {
+            refuse(
+                    old,
+                    "has a constructor that makes another shard key of the same argument, so a retry or a message would"
+                            + " miss the shard of the first call; add a method with a new name");
         }
         if (!old.isLinked() && !next.isLinked()) {
             return;
@@ -151,6 +156,15 @@ final class Upgrade {
         } catch (OverBudget e) {
             return List.of("when its constructors were tried, " + e.getMessage());
         }
+    }
+
+    private static boolean altersItsShardKeyOtherwise(ServiceMethod old, ServiceMethod next) {
+        ServiceMethod.Key before = old.key();
+        ServiceMethod.Key after = next.key();
+        return old.kind() == ServiceMethod.Kind.UPDATE
+                && before != null
+                && after != null
+                && !before.recipes().equals(after.recipes());
     }
 
     private boolean picksTheSameShard(ServiceMethod.@Nullable Key old, ServiceMethod.@Nullable Key next) {

@@ -91,7 +91,7 @@ final class Records {
         });
     }
 
-    private static Stream<MethodNode> canonicalConstructor(ClassNode type) {
+    static Stream<MethodNode> canonicalConstructor(ClassNode type) {
         if (type.recordComponents == null) {
             return Stream.empty();
         }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -39,6 +40,7 @@ public final class Sandbox {
     private final Map<String, Boolean> constructing;
 
     private final Map<String, List<KeyedLookups.Lookup>> lookups;
+    private final Map<String, Set<String>> recipes;
     private final long codeBytes;
     private final boolean usesNewerClasses;
 
@@ -47,10 +49,12 @@ public final class Sandbox {
             Classes reached,
             List<Link> links,
             Map<String, Boolean> constructing,
+            Map<String, Set<String>> recipes,
             Map<String, List<KeyedLookups.Lookup>> lookups,
             boolean usesNewerClasses)
             throws ReflectiveOperationException {
         this.constructing = constructing;
+        this.recipes = recipes;
         this.lookups = lookups;
         this.codeBytes = loader.fileBytes() * LOADED_BYTES_PER_BYTE;
         this.usesNewerClasses = usesNewerClasses;
@@ -79,6 +83,7 @@ public final class Sandbox {
                 .filter(Records::hasOwnConstructor)
                 .collect(Collectors.toUnmodifiableMap(type -> Bytecode.javaName(type.name), Records::altersArguments));
         Map<String, List<KeyedLookups.Lookup>> lookups = KeyedLookups.in(reached);
+        Map<String, Set<String>> recipes = Recipes.of(reached);
         var rewriter = new Rewriter(reached, problems);
         Map<String, byte[]> rewritten = rewriter.rewrite();
         if (problems.any()) {
@@ -90,6 +95,7 @@ public final class Sandbox {
                     reached,
                     rewriter.links(),
                     constructing,
+                    recipes,
                     lookups,
                     rewriter.usesNewerMembers()
                             || files.entrySet().stream()
@@ -130,6 +136,11 @@ public final class Sandbox {
     /** All reads of the table in a static field, if each is a {@link KeyedLookups.Lookup}, or else none. */
     public List<KeyedLookups.Lookup> lookupsOf(Field table) {
         return lookups.getOrDefault(table.getDeclaringClass().getName() + "." + table.getName(), List.of());
+    }
+
+    /** What a record's constructor makes a component of, which is nothing if it keeps it as it is given. See {@link Recipes}. */
+    public Set<String> recipeOf(RecordComponent component) {
+        return recipes.getOrDefault(component.getDeclaringRecord().getName() + "." + component.getName(), Set.of());
     }
 
     /** An estimate of the memory that the classes take. */
