@@ -4,6 +4,7 @@ import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
@@ -60,9 +61,17 @@ public final class MergedQueues {
         return count == null || index < 0 ? shard : Shard.nameOf(service, index % count.shards());
     }
 
-    public static boolean isMergedAway(Catalog catalog, String shard) {
+    /** The same in a group's state. A removed service may have a name that only looks like a shard's. */
+    public static String heirOf(Catalog catalog, Rows state, String shard) {
+        return heirOf(
+                catalog.homes(),
+                name -> catalog.isShard(name) || Leftovers.of(state).serviceOf(name) != null,
+                shard);
+    }
+
+    public static boolean isMergedAway(Catalog catalog, Rows state, String shard) {
         return !catalog.homes().resharded().isEmpty()
-                && !heirOf(catalog.homes(), catalog::isShard, shard).equals(shard);
+                && !heirOf(catalog, state, shard).equals(shard);
     }
 
     /** Follows a resharding, in the block that decides it. Every message to or from the service has been handled. */

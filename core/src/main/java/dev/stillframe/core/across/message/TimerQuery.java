@@ -26,7 +26,7 @@ public record TimerQuery(String from, String to, String method, long id, Timer.P
 
     /** @param next where to go on, or null at the end */
     public record Page(List<Timer> timers, Timer.@Nullable Place next) {
-        public Answer toAnswer(Catalog catalog, boolean listed) {
+        public Answer toAnswer(Rows state, Catalog catalog, boolean listed) {
             return new Answer(Json.object(out -> {
                 out.writeNumberField("result", timers.size());
                 if (next != null) {
@@ -39,7 +39,7 @@ public record TimerQuery(String from, String to, String method, long id, Timer.P
                     out.writeNumberField("id", timer.id());
                     out.writeNumberField("due_micros", timer.dueMicros());
                     out.writeStringField("from", timer.channel().from());
-                    out.writeStringField("to", addresseeOf(catalog, timer));
+                    out.writeStringField("to", addresseeOf(state, catalog, timer));
                     out.writeStringField("method", timer.letter().method());
                     out.writeEndObject();
                 }
@@ -73,7 +73,7 @@ public record TimerQuery(String from, String to, String method, long id, Timer.P
     /** The shards whose timers it must look at. One that is being handed over may be among them. */
     public List<String> shards(Rows state, Catalog catalog) {
         return Timer.shards(state).stream()
-                .filter(shard -> from.isEmpty() || from.equals(shard) || from.equals(serviceOf(catalog, shard)))
+                .filter(shard -> from.isEmpty() || from.equals(shard) || from.equals(serviceOf(state, catalog, shard)))
                 .filter(shard -> id == 0 || Timer.find(state, shard, id) != null)
                 .toList();
     }
@@ -88,7 +88,7 @@ public record TimerQuery(String from, String to, String method, long id, Timer.P
                 id != 0 || seen.isEmpty() ? null : seen.getLast().place().next();
         return new Page(
                 seen.stream()
-                        .filter(timer -> to.isEmpty() || to.equals(addresseeOf(catalog, timer)))
+                        .filter(timer -> to.isEmpty() || to.equals(addresseeOf(state, catalog, timer)))
                         .filter(timer ->
                                 method.isEmpty() || method.equals(timer.letter().method()))
                         .toList(),
@@ -96,11 +96,11 @@ public record TimerQuery(String from, String to, String method, long id, Timer.P
     }
 
     /** A service, since its shard is settled only when the timer is due. */
-    private static String addresseeOf(Catalog catalog, Timer timer) {
-        return serviceOf(catalog, timer.channel().to());
+    private static String addresseeOf(Rows state, Catalog catalog, Timer timer) {
+        return serviceOf(state, catalog, timer.channel().to());
     }
 
-    private static String serviceOf(Catalog catalog, String shard) {
-        return catalog.serviceNameOf(MergedQueues.heirOf(catalog.homes(), catalog::isShard, shard));
+    private static String serviceOf(Rows state, Catalog catalog, String shard) {
+        return catalog.serviceNameOf(MergedQueues.heirOf(catalog, state, shard));
     }
 }

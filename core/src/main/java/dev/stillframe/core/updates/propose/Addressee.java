@@ -19,7 +19,7 @@ record Addressee(String shard, int group) {
     /** Null if it cannot be told yet. This may run service code. */
     static @Nullable Addressee of(Cut cut, Limits limits, String addressed, int addressedGroup, Letter letter) {
         Catalog catalog = cut.run().catalog();
-        String name = MergedQueues.heirOf(catalog.homes(), catalog::isShard, addressed);
+        String name = MergedQueues.heirOf(catalog, cut.run().state(), addressed);
         if (catalog.reshardedAs(name) != null && letter.callback() == null && letter.reply() == null) {
             Subject subject = new Subject(name, letter.method(), letter.argument());
             try {

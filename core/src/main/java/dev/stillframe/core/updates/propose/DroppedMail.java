@@ -8,7 +8,6 @@ import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.move.Move;
-import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Code;
@@ -114,7 +113,7 @@ final class DroppedMail {
     }
 
     private boolean isOwn(Cut cut, String shard) {
-        Catalog catalog = cut.run().catalog();
-        return service.shards().contains(MergedQueues.heirOf(catalog.homes(), catalog::isShard, shard));
+        return service.shards()
+                .contains(MergedQueues.heirOf(cut.run().catalog(), cut.run().state(), shard));
     }
 }

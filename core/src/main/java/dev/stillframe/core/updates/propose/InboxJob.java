@@ -160,7 +160,7 @@ final class InboxJob implements Job {
         Catalog catalog = cut.run().catalog();
         // What comes for a shard that has been merged away is a late copy, or its sender will take it back.
         boolean elsewhere = catalog.groupOf(channel.to(), node.group()) != node.group()
-                || MergedQueues.isMergedAway(catalog, channel.to());
+                || MergedQueues.isMergedAway(catalog, cut.run().state(), channel.to());
         Reshard reshard = cut.reshard();
         if (elsewhere
                 || Move.isPaused(cut.run().state(), channel.to())

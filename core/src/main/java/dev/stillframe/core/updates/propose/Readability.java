@@ -13,6 +13,7 @@ import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
@@ -43,6 +44,7 @@ final class Readability {
     private final @Nullable Program deployed;
     private final Limits limits;
     private final Homes homes;
+    private final Leftovers leftovers;
     private final boolean rollback;
 
     /** Under cluster version 2, a message that cannot run holds up its queue instead. */
@@ -58,6 +60,7 @@ final class Readability {
         String application = next.release().application();
         Map<String, TypeHistory> histories = new HashMap<>();
         this.homes = next.homes();
+        this.leftovers = Leftovers.of(state);
         this.deployed = running;
         this.shards = next.shards().collect(Collectors.toMap(Shard::name, shard -> shard));
         this.limits = limits;
@@ -69,6 +72,7 @@ final class Readability {
 
     private Readability(Readability other) {
         this.homes = other.homes;
+        this.leftovers = other.leftovers;
         this.deployed = other.deployed;
         this.shards = other.shards;
         this.limits = other.limits;
@@ -95,7 +99,8 @@ final class Readability {
     /** The release's shard of this name, or that into which it was merged. */
     @Nullable
     Shard shard(String name) {
-        return shards.get(MergedQueues.heirOf(homes, shards::containsKey, name));
+        return shards.get(MergedQueues.heirOf(
+                homes, each -> shards.containsKey(each) || leftovers.serviceOf(each) != null, name));
     }
 
     void tryRow(Shard shard, TableType table, Entry row) {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -9,6 +10,7 @@ import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.state.Rows;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +60,23 @@ final class Returns {
             checkShardKeys(service, kept && findsRows && history == null);
         }
         checkShardNumbers(service);
+        if (!kept && catalog.service(service.name()) == null) {
+            next.homes().resharded().keySet().stream()
+                    .filter(other -> mayHaveBeenShardOf(other, service.name()))
+                    .forEach(other -> obstacles.add(service + ": may be the name of a former shard of " + other
+                            + ", for which timers can still wait; give it another name"));
+        }
+    }
+
+    /** A resharding notes the home of each shard that it makes. */
+    private boolean mayHaveBeenShardOf(String resharded, String name) {
+        int index = MergedQueues.indexOf(resharded, name);
+        List<Shard> shards = catalog.service(resharded);
+        return index >= 0
+                && leftovers.serviceOf(name) == null
+                && (shards == null
+                        || index < shards.getFirst().service().shards()
+                        || next.homes().epochOf(name) > 0);
     }
 
     /** Releases before 0.3.0 did not note whose a service was. No application is ever removed, so a lone one left it. */

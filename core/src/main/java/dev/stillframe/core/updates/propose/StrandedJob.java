@@ -13,7 +13,7 @@ import java.util.List;
 record StrandedJob(Leading leading) implements Job {
     private static List<Channel> channels(Rows state, Catalog catalog) {
         return Channel.all(state).stream()
-                .filter(channel -> MergedQueues.isMergedAway(catalog, channel.to())
+                .filter(channel -> MergedQueues.isMergedAway(catalog, state, channel.to())
                         && channel.backlog(state).count() > 0
                         && !Move.isPaused(state, channel.from()))
                 .toList();

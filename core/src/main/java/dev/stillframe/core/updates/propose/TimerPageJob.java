@@ -37,7 +37,7 @@ record TimerPageJob(Ticket ticket, Triage triage) implements Job {
             page.timers()
                     .forEach(timer -> Timer.cancel(cut.writes(), timer.channel().from(), timer.id()));
         }
-        cut.reply(ticket, page.toAnswer(catalog, !cancels));
+        cut.reply(ticket, page.toAnswer(state, catalog, !cancels));
         return true;
     }
 }
