@@ -26,6 +26,20 @@ class UnfindableRowsTest {
             """;
 
     @Test
+    void aRowThatNoMethodCouldFindIsRefused() {
+        var stage = new Stage(TestJars.compile(SOURCE.formatted("")), 1);
+
+        assertThat(stage.update(0, "items.load", "{'first':0,'count':100}").message())
+                .contains("items.names", "could never be found");
+        assertThat(stage.read(0, "items.has", 0).outcome()).isEqualTo("false");
+
+        for (int id = 0; id < 20; id++) {
+            stage.update(0, "items.load", "{'first':" + id + ",'count':1}").result();
+            assertThat(stage.read(0, "items.has", id).outcome()).isEqualTo("true");
+        }
+    }
+
+    @Test
     void suchATableIsReshardedByItsKey() {
         var stage = new Stage(TestJars.compile(SOURCE.formatted("")), 1);
         IntStream.range(0, 20)

@@ -154,6 +154,15 @@ final class UpdateRun extends Run implements Update {
         if (foreign != null) {
             throw new IllegalArgumentException(foreign);
         }
+        if (refusal == null
+                && regime.version() >= Version.THIRD
+                && type.isNeverFound(key, shard.index(), shard.count())) {
+            refusal = new Failure(
+                    Code.BAD_REQUEST,
+                    path() + " puts a row of " + type
+                            + " where it could never be found, since every method looks for it in the"
+                            + " shard of its key. Send each row to an update with that @ShardKey, or use the client's load");
+        }
         Objects.requireNonNull(value, "a row's value is null: use delete");
         requireReadable(
                 type.key().asValue(), () -> type.key().read(new Decoder(row, Long.BYTES, row.length - Long.BYTES)));
