@@ -1,6 +1,9 @@
 package dev.stillframe.cli;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -78,6 +81,21 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
     private List<String> advice() {
         var lines = new ArrayList<String>();
         Topology topology = config.topology();
+        for (String application : applications().keySet()) {
+            Map<String, List<String>> groupsByVersion = nodes.stream()
+                    .filter(NodeStatus::isLeader)
+                    .collect(groupingBy(
+                            node -> node.json()
+                                    .path("applications")
+                                    .path(application)
+                                    .asText("none"),
+                            TreeMap::new,
+                            mapping(node -> Topology.groupName(groupOf(node)), toList())));
+            if (groupsByVersion.size() > 1) {
+                lines.add("The groups run different versions of " + application + ": " + groupsByVersion
+                        + ". If no deployment is under way, deploy it again.");
+            }
+        }
         if (nodes.stream().anyMatch(node -> node.epoch() > topology.epoch())) {
             lines.add("This cluster.toml is out of date: the cluster has changed since. Get the latest copy.");
         } else if (!config.changes().unfinished().isEmpty()) {

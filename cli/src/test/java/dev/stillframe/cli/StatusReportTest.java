@@ -28,4 +28,19 @@ class StatusReportTest {
                 .contains("g0: degraded", "g0-r1: not ready yet")
                 .doesNotContain("g0-r0:", "g0-r2:");
     }
+
+    @Test
+    void groupsOnDifferentVersionsAreNamed(@TempDir Path dir) {
+        ClusterConfig config = ClusterPlan.loopback(3, 1, 7000).create(dir).config();
+        List<NodeStatus> nodes = config.members().stream()
+                .map(member -> {
+                    var json = JsonNodeFactory.instance.objectNode().put("role", "leader");
+                    json.putObject("applications").put("shop", member.node() == 1 ? "red" : "blue");
+                    return new NodeStatus(member, json);
+                })
+                .toList();
+
+        assertThat(new StatusReport(config, nodes).text())
+                .contains("different versions of shop: {blue=[g0, g2], red=[g1]}");
+    }
 }
