@@ -18,7 +18,7 @@ public final class Bootstrap {
             List<NodeStatus> nodes = admin.requireCurrent(admin.status());
             var empty = new ArrayList<Integer>();
             for (int group : config.topology().groupNumbers()) {
-                if (needsStart(group, nodes, config.topology())) {
+                if (needsStart(group, nodes, config)) {
                     empty.add(group);
                 }
             }
@@ -36,7 +36,8 @@ public final class Bootstrap {
         }
     }
 
-    private static boolean needsStart(int group, List<NodeStatus> nodes, Topology topology) {
+    private static boolean needsStart(int group, List<NodeStatus> nodes, ClusterConfig config) {
+        Topology topology = config.topology();
         List<NodeStatus> replicas = nodes.stream()
                 .filter(node -> topology.groupOf(node.member().node()) == group)
                 .toList();
@@ -49,7 +50,10 @@ public final class Bootstrap {
                         + " group's data. Start every node first");
             }
         }
-        if (nodes.stream().anyMatch(node -> !node.shardsOf(group).isEmpty())) {
+        // Every group has every application, and may keep a removed service's rows, though it lists no shard.
+        boolean joining = config.membersOf(group).stream()
+                .allMatch(member -> config.changes().moving().contains(member.node()));
+        if (nodes.stream().anyMatch(node -> joining ? !node.shardsOf(group).isEmpty() : node.knowsAnApplication())) {
             throw new ClusterException("applications are deployed on " + Topology.groupName(group) + ", so it has"
                     + " run before and has lost its disks. Mount them, or use `stillframe restore`");
         }

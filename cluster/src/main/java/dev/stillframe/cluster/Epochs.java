@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,6 +140,11 @@ final class Epochs implements AutoCloseable {
 
     /** Writes the new nodes' folders, has the cluster agree, and then writes the file. No node runs under it yet. */
     void begin(Topology next, Newcomers where, Changes notes) {
+        begin(next, where, notes, List.of());
+    }
+
+    /** @param stillJoining nodes of an earlier epoch that the file must go on naming, unless this one removes them */
+    void begin(Topology next, Newcomers where, Changes notes, List<Member> stillJoining) {
         Topology before = topology();
         List<Integer> moving = IntStream.range(0, next.nodes())
                 .filter(node -> before.hasNode(node) != next.hasNode(node))
@@ -146,8 +152,12 @@ final class Epochs implements AutoCloseable {
                 .toList();
         var signingKeys = new HashMap<Integer, byte[]>();
         moving.stream().filter(next::hasNode).forEach(node -> signingKeys.put(node, Keys.newKey()));
-        ClusterConfig changed =
-                config().with(where.seat(config(), next, signingKeys)).with(notes.moving(moving));
+        ClusterConfig changed = config().with(where.seat(config(), next, signingKeys))
+                .with(notes.moving(
+                        Stream.concat(moving.stream(), stillJoining.stream().map(Member::node))
+                                .distinct()
+                                .sorted()
+                                .toList()));
         if (!signingKeys.isEmpty()) {
             writeNodes(new ClusterFolder(folder.path(), changed), signingKeys);
         }

@@ -5,8 +5,10 @@ import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Changes a running cluster's readers, groups, replicas and version. Each method returns when its change is in effect.
@@ -15,6 +17,8 @@ import java.util.function.Supplier;
 public final class Growth implements AutoCloseable {
     static final String UPGRADE = "upgrade";
 
+    private static final String ADD_GROUPS = "group add";
+    private static final String ADD_READERS = "reader add";
     private static final String RESIZE = "replicas ";
     private static final int MOST_READERS_AT_ONCE = 100;
 
@@ -36,7 +40,7 @@ public final class Growth implements AutoCloseable {
     /** Returns the new nodes, which have no vote. */
     public List<Member> addReaders(int count, Newcomers where) {
         ClusterPlan.within("the number of new readers", count, 1, MOST_READERS_AT_ONCE);
-        return change("reader add", where, () -> NextEpoch.addReadersApart(topology(), count));
+        return change(ADD_READERS, where, () -> NextEpoch.addReadersApart(topology(), count));
     }
 
     public void makeReader(String id) {
@@ -71,7 +75,7 @@ public final class Growth implements AutoCloseable {
 
     /** Returns the new nodes. Their groups hold no shard yet. */
     public List<Member> addGroups(int count, Newcomers where) {
-        return change("group add", where, () -> {
+        return change(ADD_GROUPS, where, () -> {
             ClusterPlan.within(
                     "the number of new groups",
                     count,
@@ -81,41 +85,75 @@ public final class Growth implements AutoCloseable {
         });
     }
 
-    /** Refuses unless the group holds no shard. */
+    /** Refuses unless the group holds no shard, not even of a service that was removed. */
     public void removeGroup(String name) {
         change("group remove " + name, Newcomers.BESIDE_THE_REST, () -> {
             int group = config().group(name);
             require(topology().groupNumbers().size() > 1, name + " is the only group");
             List<NodeStatus> nodes = epochs.admin().status();
             require(nodes.stream().anyMatch(NodeStatus::isReady), "no node is ready to say what " + name + " holds");
-            List<String> shards = nodes.stream()
-                    .flatMap(node -> node.shardsOf(group).stream())
-                    .distinct()
+            List<Integer> silent = topology().groupNumbers().stream()
+                    .filter(each -> cannotBeAsked(each, nodes))
+                    .sorted(Comparator.comparing(each -> each != group))
                     .toList();
-            if (nodes.stream().anyMatch(node -> topology().groupOf(node.member().node()) == group && !node.isDown())) {
-                watch.await(name + " to retire", () -> retire(group));
+            if (silent.contains(group)) {
+                writeOff(silent, nodes);
             } else {
-                // It cannot speak for itself, so every other group must.
-                require(shards.isEmpty(), name + " holds " + Watch.some(shards) + ". Start it, and move them");
-                require(
-                        nodes.stream()
-                                        .filter(node -> node.isLeader() && !node.hasMovingShards())
-                                        .count()
-                                == topology().groupNumbers().size() - 1,
-                        name + " is down, so every other group must have a leader, and no shard that is moving");
+                watch.await(
+                        name + " to retire",
+                        () -> ask(group, "/v1/admin/retire?epoch=" + topology().epoch()));
             }
             return NextEpoch.removeGroup(topology(), group);
         });
     }
 
-    private List<String> retire(int group) {
+    /** The others may not know of a group that is still being added. */
+    private boolean cannotBeAsked(int group, List<NodeStatus> nodes) {
+        return isJoining(group)
+                || nodes.stream()
+                        .allMatch(node -> node.isDown()
+                                || topology().groupOf(node.member().node()) != group);
+    }
+
+    private boolean isJoining(int group) {
+        return epochs.moving(true).containsAll(config().membersOf(group));
+    }
+
+    /** The rest vouch for all silent groups, since one of those may have passed a shard on to another. */
+    private void writeOff(List<Integer> silent, List<NodeStatus> nodes) {
+        for (int group : silent) {
+            List<String> shards = nodes.stream()
+                    .filter(node ->
+                            !silent.contains(topology().groupOf(node.member().node())) && node.isLeader())
+                    .flatMap(node -> node.shardsOf(group).stream())
+                    .distinct()
+                    .toList();
+            require(
+                    shards.isEmpty(),
+                    Topology.groupName(group) + " holds " + Watch.some(shards) + ". Start it, and move them");
+        }
+        List<Integer> rest = topology().groupNumbers().stream()
+                .filter(group -> !silent.contains(group))
+                .toList();
+        require(!rest.isEmpty(), "no group answers");
+        for (int group : silent) {
+            String path = "/v1/admin/write-off?epoch=" + topology().epoch() + "&silent=" + group;
+            watch.await(
+                    "the other groups to do without " + Topology.groupName(group),
+                    () -> rest.stream()
+                            .flatMap(other -> ask(other, path).stream())
+                            .toList());
+        }
+    }
+
+    /** Returns what a group's leader says that it still waits for. */
+    private List<String> ask(int group, String path) {
         AdminClient admin = epochs.admin();
+        List<Member> known = config().members().stream()
+                .filter(member -> !epochs.moving(true).contains(member))
+                .toList();
         try {
-            return admin.tellLeader(
-                            admin.anyReady(config().members()).node(),
-                            group,
-                            "/v1/admin/retire?epoch=" + topology().epoch(),
-                            "")
+            return admin.tellLeader(admin.anyReady(known).node(), group, path, "")
                     .path("waiting")
                     .valueStream()
                     .map(JsonNode::asText)
@@ -202,22 +240,46 @@ public final class Growth implements AutoCloseable {
 
     private List<Member> change(String command, Newcomers where, Supplier<Topology> step) {
         epochs.requireCurrent(command);
-        requireFinished(
-                command.contains(" remove ") && !config().changes().unfinished().startsWith(RESIZE), command);
-        Changes interrupted = config().changes();
+        requireFinished(undoesTheUnfinished(command), command);
         if (!resume(command)) {
-            epochs.begin(step.get(), where, config().changes().doing(command));
-            epochs.carryOut();
+            // A removal undoes only its own part of an addition. The rest has yet to be started.
+            epochs.begin(step.get(), where, config().changes().doing(command), epochs.moving(true));
+            carryOut(command);
         }
         List<Member> joined = epochs.moving(true);
-        // A removal undoes only its own part of an addition. The rest has yet to be started and equipped.
-        List<Integer> left =
-                interrupted.moving().stream().filter(topology()::hasNode).toList();
-        epochs.finish(
-                left.isEmpty() || interrupted.unfinished().equals(command)
-                        ? config().changes().finished()
-                        : config().changes().doing(interrupted.unfinished()).moving(left));
+        Changes notes = config().changes().finished();
+        if (isRemoval(command) && !joined.isEmpty()) {
+            notes = notes.doing(topology().isVoter(joined.getFirst().node()) ? ADD_GROUPS : ADD_READERS)
+                    .moving(joined.stream().map(Member::node).toList());
+        }
+        epochs.finish(notes);
         return joined;
+    }
+
+    /** Any other change would build on an epoch whose new nodes may never have run. */
+    private boolean undoesTheUnfinished(String command) {
+        String unfinished = config().changes().unfinished();
+        Stream<String> opposites = switch (unfinished) {
+            case ADD_GROUPS ->
+                topology().groupNumbers().stream()
+                        .filter(this::isJoining)
+                        .map(group -> "group remove " + Topology.groupName(group));
+            case ADD_READERS -> epochs.moving(true).stream().map(reader -> "reader remove " + reader.id());
+            default -> Stream.of(unfinished.replace(" add ", " remove "));
+        };
+        return opposites.anyMatch(command::equals);
+    }
+
+    private static boolean isRemoval(String command) {
+        return command.contains(" remove ");
+    }
+
+    private void carryOut(String command) {
+        if (isRemoval(command)) {
+            epochs.announce();
+        } else {
+            epochs.carryOut();
+        }
     }
 
     /**
@@ -228,7 +290,7 @@ public final class Growth implements AutoCloseable {
         String unfinished = config().changes().unfinished();
         if (unfinished.equals(command)) {
             watch.progress().accept("going on with the `" + command + "` that was begun earlier");
-            epochs.carryOut();
+            carryOut(command);
         } else if (command.startsWith(RESIZE)) {
             epochs.announce();
         } else if (!unfinished.isEmpty()

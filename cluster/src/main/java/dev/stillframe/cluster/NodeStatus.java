@@ -119,6 +119,10 @@ public record NodeStatus(Member member, JsonNode json) {
         return json.path("empty").asBoolean();
     }
 
+    public boolean knowsAnApplication() {
+        return !json.path("applications").isEmpty();
+    }
+
     /** The shards that it knows to be placed on a group. */
     public List<String> shardsOf(int group) {
         return json.path("services")

@@ -18,7 +18,7 @@ public final class ShardMover {
                     case "done" -> null;
                     case "copying" ->
                         shard + ": copied " + reply.path("copied_rows") + " of about " + reply.path("rows") + " rows";
-                    case "waiting" -> shard + ": waiting for a resharding to end";
+                    case "waiting" -> shard + ": waiting for a resharding, a deployment or a drop to end";
                     default -> shard + ": handing over";
                 });
     }

@@ -106,7 +106,7 @@ final class ClockSearch {
         boolean onlyGroup = node.topology().groupNumbers().size() == 1;
         settled |= onlyGroup && node.clock().isSet();
         if (!settled && (onlyGroup || node.timers().isDue(startedAt + LISTEN_MICROS))) {
-            boolean joining = Deployment.of(tip.state().get(Deployment.key())).unconfirmed();
+            boolean joining = Deployment.isUnconfirmed(tip.state());
             long downtime = joining ? 0 : Math.max(0, downtimeAfter(last));
             long latest = mostOffset == UNBOUNDED ? UNBOUNDED : node.now() + mostOffset;
             node.clock().hear(Math.max(1, Math.min(last.stamp() + downtime, latest)));

@@ -5,6 +5,7 @@ import dev.stillframe.core.across.backup.Pins;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.Checkpoints;
@@ -30,6 +31,7 @@ import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.survey.Survey;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Deployer;
+import dev.stillframe.core.updates.submit.Outfitter;
 import dev.stillframe.core.updates.submit.Parsed;
 import java.io.IOException;
 import java.util.List;
@@ -46,6 +48,7 @@ public final class Replica {
 
     private final Node node;
     private final Protocols protocols;
+    private final Outfitter outfitter;
     private final @Nullable Voter voter;
     private final Lull lull;
     private final Dispatcher dispatcher;
@@ -57,6 +60,8 @@ public final class Replica {
         this.node = node;
         this.protocols = new Protocols(node);
         this.voter = protocols.voter;
+        this.outfitter = new Outfitter(
+                node, protocols.submissions, () -> voter().ledger.certified().state());
         this.lull = new Lull(node, protocols);
         this.dispatcher = new Dispatcher(node, protocols, lull);
     }
@@ -211,8 +216,12 @@ public final class Replica {
             return;
         }
         node.timers().refresh();
-        new Deployer(node, protocols.submissions, protocols.tokens)
-                .equip(group, () -> voter().ledger.certified().state(), done);
+        if (node.topology().version() >= Version.THIRD) {
+            outfitter.equip(group, done);
+        } else {
+            new Deployer(node, protocols.submissions, protocols.tokens)
+                    .equip(group, voter().ledger.certified().state(), done);
+        }
     }
 
     /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */
@@ -293,6 +302,9 @@ public final class Replica {
             protocols.reads.rehearsal().turn(Statuses.hasRows(protocols));
         }
         protocols.updates.turn();
+        if (voter != null && voter.replication.proposer() != null) {
+            outfitter.turn();
+        }
         protocols.submissions.turn();
     }
 

@@ -2,6 +2,7 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
@@ -73,6 +74,10 @@ final class VoterStatuses {
                             + ", so replies do not wait for it, and reads that touch both may be refused"));
             warnings.addAll(replication.clockPoll.warnings());
             proposer.warnings().forEach(warnings::add);
+            if (Deployment.isUnconfirmed(replication.ledger.newestState())) {
+                warnings.add(
+                        "it has yet to copy the applications from the first group, and takes no shard or deployment until then");
+            }
             leftovers(replication.ledger.newestState()).distinct().forEach(warnings::add);
         }
         if (replication.ledger.tip().header().tally().keyBytes()

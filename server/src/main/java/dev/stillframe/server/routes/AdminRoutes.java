@@ -71,6 +71,7 @@ public final class AdminRoutes {
             case "/v1/admin/shards" -> toLeader(head, Command.DescribeShards::new);
             case "/v1/admin/reshard" -> reshard(head);
             case "/v1/admin/retire" -> retire(head);
+            case "/v1/admin/write-off" -> writeOff(head);
             case "/v1/admin/epoch" -> proposeEpoch(head);
             case "/v1/admin/roster" ->
                 post(head, new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
@@ -146,6 +147,12 @@ public final class AdminRoutes {
         long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE, Retirement.ANY_EPOCH);
         Route route = toLeader(head, _ -> new Command.RetireGroup(epoch));
         return epoch == Retirement.ANY_EPOCH ? route : ofThirdVersion(route);
+    }
+
+    private Route writeOff(HttpRequest head) {
+        long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE - 1);
+        int silent = (int) parameter(head, "silent", 0, Topology.MOST_GROUPS - 1);
+        return ofThirdVersion(toLeader(head, _ -> new Command.WriteOff(silent, epoch)));
     }
 
     private Route proposeEpoch(HttpRequest head) {

@@ -65,10 +65,6 @@ final class NotesOperator {
                 truth.deployed(release, Json.parse(answer.json()).path("frame").asLong());
                 deploying = release == NotesRelease.NONE;
                 then.run();
-            } else if (((Failure) response).message().contains("cannot read stored values")) {
-                // A group that was added during the rollback missed it.
-                truth.rollingBackMeanwhile();
-                cluster.submitDeployment(lastingNode(), NotesRelease.NONE.jar(), 1, _ -> tryToDeploy(release, then));
             } else {
                 cluster.timeline().after(RETRY_MICROS, () -> tryToDeploy(release, then));
             }

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the table of notes held at each frame, by the groups' logs and the operator's word. It knows nothing of shards. */
@@ -61,16 +60,6 @@ final class NotesTruth implements Observer {
                 .orElseThrow();
         Map.Entry<Long, List<NotesRelease>> last = releases.lastEntry();
         releases.put(Math.max(from, last.getKey()) + 1, List.of(last.getValue().getLast(), next));
-    }
-
-    /** The deployment under way first takes the table away. */
-    void rollingBackMeanwhile() {
-        Map.Entry<Long, List<NotesRelease>> last = releases.lastEntry();
-        releases.put(
-                last.getKey(),
-                Stream.concat(Stream.of(NotesRelease.NONE), last.getValue().stream())
-                        .distinct()
-                        .toList());
     }
 
     void deployed(NotesRelease release, long frame) {

@@ -162,8 +162,8 @@ class ScriptedBugsTest {
                     new PlantedBug(
                             "Members: equipment undoes a later deployment",
                             "group/catalog/Equipment.java",
-                            " && state.get(key(release)) == null",
-                            ""),
+                            "awaited && last",
+                            "last"),
                     "GrowingTest",
                     "equippingANewGroupNeverUndoesALaterDeployment"),
             new Case(
@@ -729,7 +729,7 @@ class ScriptedBugsTest {
                     new PlantedBug(
                             "Members: a group whose removal lost stays retired",
                             "across/move/Retirement.java",
-                            "edit.state().delete(key());",
+                            "state.delete(key());",
                             ""),
                     "RacingOperatorsTest",
                     "aGroupWhoseRemovalLostTakesShardsAgain"),
@@ -987,8 +987,8 @@ class ScriptedBugsTest {
                     new PlantedBug(
                             "A refused deployment leaves its fences up",
                             "updates/submit/Deployer.java",
-                            "refusal == null ||",
-                            "refusal != null ||"),
+                            "(refusal == null)",
+                            "(refusal != null)"),
                     "EvolvingTypesTest",
                     "aRefusedDeploymentLeavesNoFenceInAnyGroup"),
             new Case(

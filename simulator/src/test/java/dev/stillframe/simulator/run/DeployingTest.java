@@ -22,7 +22,7 @@ class DeployingTest {
             new NotesOperator(cluster, truth, new Coverage(), new Dice(new SplittableRandom(1)));
 
     @Test
-    void aTableMayBeDeniedOnlyWhileARollbackIsMadeAgainForANewGroup() {
+    void aNewGroupThatMissedARollbackNeedsNoSecondOne() {
         deploy(NotesRelease.NONE);
         deploy(NotesRelease.NUMBERED);
         cluster.foundGroupsFrom(cluster.awaitLeader(0));
@@ -33,7 +33,7 @@ class DeployingTest {
 
         int beforeRollback = truth.deploymentSteps();
         deploy(NotesRelease.STARRED);
-        assertThat(truth.hasHadTableSince(beforeRollback)).isFalse();
+        assertThat(truth.hasHadTableSince(beforeRollback)).isTrue();
 
         int afterRollback = truth.deploymentSteps();
         deploy(NotesRelease.PLAIN);

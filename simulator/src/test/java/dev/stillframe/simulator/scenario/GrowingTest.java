@@ -102,17 +102,15 @@ class GrowingTest {
         young.awaitReady();
         young.foundGroupsFrom(young.machine(0));
         young.deploy(JAR, 1);
-        young.begin(NextEpoch.addGroups(young.topology(), 1)).forEach(Machine::start);
-        young.machines().forEach(machine -> machine.hear(young.topology()));
-        young.awaitReady();
+        addGroupThatTheFirstLeaderCannotReach(young);
         var late = new Stage(young);
 
         assertThat(late.update(3, "counts.add", 0).code()).isEqualTo("unavailable");
         assertThat(late.read(3, "front.total", 0, Consistency.REPLICATED, false).code())
                 .isIn("ok", "unavailable");
 
-        young.submitEquipment(0, 1, _ -> {});
-        late.runFor(1_000);
+        young.network().heal();
+        late.runFor(5_000);
         assertThat(late.update(3, "counts.add", 0).code()).isEqualTo("ok");
         assertThat(late.update(3, "nobody.add", 0).code()).isEqualTo("not_found");
     }
@@ -128,9 +126,7 @@ class GrowingTest {
                                 + "@Exposed public static void touch(Update cx, int key) {} @Exposed public static int one(Read cx, int key) { return 1; }"
                                 + " public static int total(Read cx, int key) { return cx.get")),
                 1);
-        young.cluster.begin(NextEpoch.addGroups(young.cluster.topology(), 1)).forEach(Machine::start);
-        young.cluster.machines().forEach(machine -> machine.hear(young.cluster.topology()));
-        young.cluster.awaitReady();
+        addGroupThatTheFirstLeaderCannotReach(young.cluster);
 
         assertThat(young.update(6, "counts.touch", 0).code()).isEqualTo("unavailable");
         assertThat(young.read(6, "counts.one", 0).code()).isIn("ok", "unavailable");
@@ -139,8 +135,8 @@ class GrowingTest {
                         .code())
                 .isIn("ok", "unavailable");
 
-        young.cluster.submitEquipment(0, 2, _ -> {});
-        young.runFor(1_000);
+        young.cluster.network().heal();
+        young.runFor(5_000);
         assertThat(young.update(6, "counts.touch", 0).code()).isEqualTo("ok");
         assertThat(young.update(6, "nobody.add", 0).code()).isEqualTo("not_found");
         assertThat(young.read(6, "nobody.total", 0).code()).isEqualTo("not_found");
@@ -206,6 +202,17 @@ class GrowingTest {
                 countFor(4_000);
             }
         }
+    }
+
+    /** So the group stays without its equipment until the network heals. */
+    private static void addGroupThatTheFirstLeaderCannotReach(SimulatedCluster young) {
+        int group = young.topology().groupBound();
+        young.begin(NextEpoch.addGroups(young.topology(), 1)).forEach(Machine::start);
+        young.network()
+                .add(LinkFault.cutOneWay(Set.of(young.awaitLeader(0).node()), young.nodes(node -> node / 3 == group)));
+        young.machines().forEach(machine -> machine.hear(young.topology()));
+        young.awaitLeader(group);
+        young.timeline().runFor(1_500_000);
     }
 
     private void announce() {

@@ -5,22 +5,16 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Equipment;
-import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.ledger.StateKeys;
-import dev.stillframe.core.group.ledger.StateKeys.Space;
 import dev.stillframe.core.group.ledger.Tally;
 import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.Snapshot;
-import dev.stillframe.core.group.state.WritableRows;
-import dev.stillframe.core.runtime.call.Answer;
-import dev.stillframe.core.runtime.call.Code;
-import dev.stillframe.core.runtime.call.Json;
-import dev.stillframe.core.runtime.call.Refusal;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -54,18 +48,8 @@ public final class Founding {
         return Restoration.opening(source, 1, source.stamp(), tally, state);
     }
 
-    /** Ends a new group's doubt that it has missed a deployment, if it lacks none of an older group's releases. */
-    public static Answer confirm(WritableRows state, List<Release> releases) throws Refusal {
-        if (releases.stream().anyMatch(release -> Equipment.lacks(state, release))) {
-            throw new Refusal(Code.CONFLICT, "the new group runs other releases than the rest");
-        }
-        Equipment.confirm(state);
-        return new Answer(Json.object(out -> out.writeBooleanField("result", true)));
-    }
-
     private static List<Entry> sharedRows(Rows state) {
-        return Stream.of(Space.DEPLOYMENT, Space.JARS, Space.PAST_RELEASES, Space.SKEW)
-                .flatMap(space -> StateKeys.under(state, space.key().toBytes(), Integer.MAX_VALUE).stream())
+        return Stream.concat(Equipment.sharedRows(state).stream(), StateKeys.under(state, Skew.key(), 1).stream())
                 .toList();
     }
 }

@@ -1,9 +1,9 @@
 package dev.stillframe.core.across.backup;
 
+import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Sha256;
-import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
@@ -66,17 +66,13 @@ public final class Restoration {
         Tally tally = saved.header().tally();
         var atFrame =
                 new Tally(tally.wallMicros() + frame - saved.stamp(), tally.runningMicros(), tally.keyBytes(), ids);
-        return opening(saved.header(), saved.height() + 1, frame, atFrame, confirmed(saved.state()));
+        return opening(saved.header(), saved.height() + 1, frame, atFrame, withNoRemoval(saved.state()));
     }
 
-    /** A backup may have been taken during `group add`, which nobody will finish in the new cluster. */
-    private static Snapshot confirmed(Snapshot state) {
-        Deployment deployment = Deployment.of(state.get(Deployment.key()));
-        if (!deployment.unconfirmed()) {
-            return state;
-        }
+    /** The new cluster counts its epochs anew, and nobody will finish the removal of a group there. */
+    private static Snapshot withNoRemoval(Snapshot state) {
         Draft draft = state.edit();
-        draft.put(Deployment.key(), deployment.unconfirmed(false).toBytes());
+        Retirement.endBefore(draft, Long.MAX_VALUE);
         return draft.commit();
     }
 

@@ -47,6 +47,9 @@ final class Arrivals {
 
     void receive(MoveNote.Offer offer) {
         Move move = offer.move();
+        if (Move.mustWait(ledger.certified().state(), ledger.certified().stamp())) {
+            return;
+        }
         if (!runs(ledger.certified().state(), offer)) {
             decline(move, "runs another version of an application: deploy again first");
         } else if (Retirement.hasBegun(ledger.certified().state())) {
@@ -116,9 +119,9 @@ final class Arrivals {
     }
 
     /** An offer may be a late copy, of a move that has long been done. */
-    private static boolean mayBegin(Rows state, MoveNote.Offer offer) {
+    private boolean mayBegin(Rows state, MoveNote.Offer offer) {
         Move move = offer.move();
-        return !Move.isBarred(state)
+        return !Move.mustWait(state, ledger.certified().stamp())
                 && Homes.of(state).resharded().equals(offer.deployment().homes().resharded())
                 && Move.find(state, move.shard()) == null
                 && !Retirement.hasBegun(state)

@@ -87,23 +87,15 @@ final class Forwarding {
         }
     }
 
-    /** Only a move's own steps may give this group a shard. */
+    /** Only a move's own steps may give this group a shard, or take one that has moved here. */
     private Homes merged(Homes known, MoveNote.Whereabouts news) {
-        SortedMap<String, Homes.Home> merged = new TreeMap<>(known.moved());
-        news.homes().moved().forEach((shard, home) -> {
-            if (home.epoch() > known.epochOf(shard) && home.group() != node.group()) {
-                merged.put(shard, home);
-            }
-        });
-        SortedMap<String, Homes.Count> counts = new TreeMap<>(known.resharded());
-        news.homes()
-                .resharded()
-                .forEach((service, count) ->
-                        counts.merge(service, count, (old, _) -> old.generation() < count.generation() ? count : old));
-        return new Homes(merged, counts);
+        return known.withLaterOf(
+                news.homes(),
+                (shard, home) ->
+                        home.group() != node.group() && known.groupOf(shard, Topology.NO_GROUP) != node.group());
     }
 
-    /** Nor may anything else take one away. Its own shard can have a later home only while it is frozen here. */
+    /** A shard that has always been here can have a later home only while it is frozen here. */
     private static Homes withoutDepartures(Homes merged, Homes before, Rows state) {
         SortedMap<String, Homes.Home> kept = new TreeMap<>(merged.moved());
         Move.all(state).stream()

@@ -5,7 +5,9 @@ import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
@@ -73,6 +75,11 @@ public record Move(String shard, long id, Phase phase, int peer, long epoch, Lis
     /** Whether a resharding is under way, which no move may disturb. */
     static boolean isBarred(Rows state) {
         return state.get(StateKeys.Space.RESHARDS.key().toBytes()) != null;
+    }
+
+    /** Whether no move may begin, since a resharding, a deployment or a drop is under way, or the group is yet to be equipped. */
+    public static boolean mustWait(Rows state, long stamp) {
+        return isBarred(state) || Reservation.inForce(state, stamp) != null || Deployment.isUnconfirmed(state);
     }
 
     static Move read(Decoder in) {

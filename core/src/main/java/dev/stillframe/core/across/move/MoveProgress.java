@@ -16,7 +16,7 @@ public record MoveProgress(Stage stage, int group, long copiedRows, long rows) {
         /** Another group must be asked. */
         ELSEWHERE,
 
-        /** A resharding must end first. */
+        /** A resharding, a deployment or a drop must end first. */
         WAITING,
         COPYING,
         HANDING_OVER,

@@ -108,7 +108,7 @@ public final class Mover {
             Stream.ofNullable(move).forEach(unwanted -> unwanted.forget(state));
             return new MoveProgress(MoveProgress.Stage.DONE, home, 0, 0);
         }
-        if (move == null && Move.isBarred(state)) {
+        if (move == null && Move.mustWait(state, stamp)) {
             return new MoveProgress(MoveProgress.Stage.WAITING, home, 0, 0);
         }
         if (move == null) {
@@ -129,7 +129,15 @@ public final class Mover {
 
     /** Readies this group for its removal, and answers with what that still waits for. */
     public Answer retire(WritableRows state, Catalog catalog, long stamp, long epoch) throws Refusal {
-        List<String> waiting = Retirement.request(state, catalog, stamp, epoch, node, forwarding);
+        return answerOf(Retirement.request(state, catalog, stamp, epoch, node, forwarding));
+    }
+
+    /** The same, on behalf of another group that cannot be asked. */
+    public Answer writeOff(WritableRows state, Catalog catalog, long stamp, int group, long epoch) throws Refusal {
+        return answerOf(Retirement.writeOff(state, catalog, stamp, group, epoch, node));
+    }
+
+    private static Answer answerOf(List<String> waiting) {
         return new Answer(Json.object(out -> {
             out.writeFieldName("waiting");
             out.writeArray(waiting.toArray(String[]::new), 0, waiting.size());
@@ -137,7 +145,11 @@ public final class Mover {
     }
 
     public Stream<String> warnings() {
-        return moves.values().stream().map(Move::describe);
+        Stream<String> removals = Retirement.groupsLeaving(ledger.certified().state(), node.group()).stream()
+                .map(Topology::groupName)
+                .map(name -> name + " is being removed, and takes no shards. If `stillframe group remove " + name
+                        + "` is not running, run it again");
+        return Stream.concat(moves.values().stream().map(Move::describe), removals);
     }
 
     public int count() {
@@ -156,7 +168,9 @@ public final class Mover {
     }
 
     private Move begin(WritableRows state, Shard shard, long stamp, int to) throws Refusal {
-        String reason = departures.whyGivenUp(shard.name());
+        String reason = Retirement.groupsLeaving(state, node.group()).contains(to)
+                ? Topology.groupName(to) + " is being removed"
+                : departures.whyGivenUp(shard.name());
         if (reason != null) {
             throw new Refusal(
                     Code.BAD_REQUEST,

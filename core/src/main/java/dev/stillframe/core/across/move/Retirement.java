@@ -6,6 +6,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
@@ -20,11 +21,35 @@ import java.util.stream.Stream;
 
 /**
  * A group's last steps before it is removed: it takes no more shards, and waits until nothing leads to it. That holds for
- * one epoch. If the cluster agrees on another change as the next, the group goes on as before.
+ * one epoch. If the cluster agrees on another change as the next, the group goes on as before. For a group that cannot be
+ * asked, every other one <em>writes it off</em>: it vouches that nothing leads there, and keeps that so for the epoch.
  */
 public final class Retirement {
     /** Release 0.2.0 named no epoch, and its retirements never end. */
     public static final long ANY_EPOCH = Long.MAX_VALUE;
+
+    private record WrittenOff(long epoch, List<Integer> groups) {
+        static WrittenOff of(Rows state) {
+            byte[] row = state.get(key());
+            Decoder in = row == null ? null : new Decoder(row);
+            return in == null
+                    ? new WrittenOff(ANY_EPOCH, List.of())
+                    : new WrittenOff(in.i64(), in.list(_ -> in.below(Topology.MOST_GROUPS)));
+        }
+
+        void store(WritableRows state) {
+            state.put(
+                    key(),
+                    new Encoder()
+                            .i64(epoch)
+                            .list(groups, (group, out) -> out.varint(group))
+                            .toBytes());
+        }
+
+        static byte[] key() {
+            return StateKeys.Space.RETIRED.key().u8(2).toBytes();
+        }
+    }
 
     private Retirement() {}
 
@@ -32,13 +57,27 @@ public final class Retirement {
         return state.get(key()) != null;
     }
 
+    /** The groups that must get no shard, as far as the one with this state and number knows. */
+    public static List<Integer> groupsLeaving(Rows state, int own) {
+        return Stream.concat(hasBegun(state) ? Stream.of(own) : Stream.empty(), WrittenOff.of(state).groups().stream())
+                .toList();
+    }
+
+    /** Ends those of earlier epochs. */
+    public static void endBefore(WritableRows state, long epoch) {
+        if (hasBegun(state) && epochOf(state) < epoch) {
+            state.delete(key());
+        }
+        if (WrittenOff.of(state).epoch() < epoch) {
+            state.delete(WrittenOff.key());
+        }
+    }
+
     static void endIfPassedOver(Rows certified, Node node, Steps steps) {
-        if (hasBegun(certified) && epochOf(certified) < node.topology().epoch()) {
-            steps.take("(retirement)", 0, edit -> {
-                if (epochOf(edit.state()) < node.topology().epoch()) {
-                    edit.state().delete(key());
-                }
-            });
+        long epoch = node.topology().epoch();
+        if ((hasBegun(certified) && epochOf(certified) < epoch)
+                || WrittenOff.of(certified).epoch() < epoch) {
+            steps.take("(retirement)", 0, edit -> endBefore(edit.state(), epoch));
         }
     }
 
@@ -59,18 +98,12 @@ public final class Retirement {
     static List<String> request(
             WritableRows state, Catalog catalog, long stamp, long epoch, Node node, Forwarding forwarding)
             throws Refusal {
-        if (epoch < node.topology().epoch()) {
-            throw new Refusal(
-                    Code.BAD_REQUEST, "the cluster has changed meanwhile, so this copy of cluster.toml is out of date");
+        List<String> underWay = check(state, catalog, stamp, node.group(), epoch, node);
+        if (!underWay.isEmpty()) {
+            return underWay;
         }
+        requireNoLeftovers(state, node.group());
         if (epochOf(state) < epoch) {
-            List<String> moves = Move.isBarred(state)
-                    ? List.of("a service is being resharded")
-                    : Move.all(state).stream().map(Move::describe).toList();
-            if (!moves.isEmpty()) {
-                return moves;
-            }
-            requireEmpty(state, catalog, node.group());
             Encoder row = new Encoder().i64(stamp);
             state.put(key(), (epoch == ANY_EPOCH ? row : row.i64(epoch)).toBytes());
         }
@@ -90,7 +123,49 @@ public final class Retirement {
         return waiting;
     }
 
-    private static void requireEmpty(Rows state, Catalog catalog, int group) throws Refusal {
+    /** Writes a group off, or says what must end first.  */
+    static List<String> writeOff(WritableRows state, Catalog catalog, long stamp, int group, long epoch, Node node)
+            throws Refusal {
+        List<String> underWay = check(state, catalog, stamp, group, epoch, node);
+        if (!underWay.isEmpty()) {
+            return underWay;
+        }
+        Reservation lapsed = Reservation.of(state);
+        if (lapsed != null && lapsed.newHomes().contains(group)) {
+            throw new Refusal(
+                    Code.BAD_REQUEST,
+                    "a deployment that was interrupted may have put a service there. Deploy again first");
+        }
+        WrittenOff before = WrittenOff.of(state);
+        Stream<Integer> earlier = before.epoch() == epoch ? before.groups().stream() : Stream.empty();
+        new WrittenOff(
+                        epoch,
+                        Stream.concat(earlier, Stream.of(group)).distinct().toList())
+                .store(state);
+        return List.of();
+    }
+
+    /** Returns what is under way that could yet give the group a shard. With nothing, it must have none. */
+    private static List<String> check(Rows state, Catalog catalog, long stamp, int group, long epoch, Node node)
+            throws Refusal {
+        if (epoch < node.topology().epoch()) {
+            throw new Refusal(
+                    Code.BAD_REQUEST, "the cluster has changed meanwhile, so this copy of cluster.toml is out of date");
+        }
+        List<String> underWay = Move.mustWait(state, stamp)
+                ? List.of("a resharding, a deployment, a drop or `group add` is under way")
+                : Move.all(state).stream()
+                        .filter(move -> group == node.group() || group == move.peer())
+                        .map(Move::describe)
+                        .toList();
+        if (underWay.isEmpty()) {
+            requireNoShard(state, catalog, group, node.topology());
+        }
+        return underWay;
+    }
+
+    /** Even a removed service that is dropped, or has no rows, leaves the counts of its messages where it lay. */
+    private static void requireNoShard(Rows state, Catalog catalog, int group, Topology topology) throws Refusal {
         String name = Topology.groupName(group);
         Homes homes = Homes.of(state);
         for (Shard shard : catalog.shards()) {
@@ -98,9 +173,25 @@ public final class Retirement {
                 throw new Refusal(
                         Code.BAD_REQUEST,
                         name + " holds " + shard.name() + ". Move its shards first, with `stillframe balance --empty "
-                                + name + " --apply`");
+                                + name + " --apply`, once it runs");
             }
         }
+        for (Leftovers.Service removed : Leftovers.of(state).services()) {
+            for (int index = 0; index < removed.shards().size(); index++) {
+                if (homes.groupOf(
+                                removed.shards().get(index), (removed.firstGroup() + index) % topology.foundingGroups())
+                        == group) {
+                    throw new Refusal(
+                            Code.BAD_REQUEST,
+                            name + " keeps rows or messages of a removed service, " + removed.name()
+                                    + ". Deploy a version that has it, and move it");
+                }
+            }
+        }
+    }
+
+    private static void requireNoLeftovers(Rows state, int group) throws Refusal {
+        String name = Topology.groupName(group);
         boolean hasQueues = Stream.of(
                         StateKeys.Space.CHANNELS,
                         StateKeys.Space.RECEIVED,

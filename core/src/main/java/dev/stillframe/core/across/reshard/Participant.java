@@ -4,6 +4,7 @@ import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.across.message.TimerSorting;
 import dev.stillframe.core.across.move.Bookmark;
 import dev.stillframe.core.across.move.Copy;
+import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.move.ShardRows;
 import dev.stillframe.core.across.move.Steps;
@@ -164,6 +165,7 @@ final class Participant {
         byte[] deployment = state().get(Deployment.key());
         Catalog catalog = catalogs.of(deployment);
         if (catalog == null
+                || Move.mustWait(state(), ledger.certified().stamp())
                 || order.phase() != Reshard.Phase.COPYING
                 || catalog.homes().generationOf(plan.service()) >= plan.id()) {
             return;
@@ -173,8 +175,9 @@ final class Participant {
                 throw new Refusal(Code.BAD_REQUEST, "the groups run different versions: deploy again first");
             }
             Reshard first = first(state(), catalog, plan);
+            long stamp = ledger.certified().stamp();
             steps.take(PHASE, order.stamp(), edit -> {
-                if (Reshard.of(edit.state()) == null
+                if (!Move.mustWait(edit.state(), stamp)
                         && Arrays.equals(edit.state().get(Deployment.key()), deployment)
                         && Obstacles.atFirst(edit.state(), catalog, plan, node.settings()) == null) {
                     first.store(edit.state());

@@ -1,5 +1,6 @@
 package dev.stillframe.core.across.reshard;
 
+import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -94,7 +95,7 @@ public final class Resharder {
         if (givenUp != null && (own == null || own.isDecided()) && shards.size() != wanted) {
             throw new Refusal(Code.BAD_REQUEST, givenUp);
         }
-        if (own == null && catalog.homes().equals(Homes.of(state))) {
+        if (!Move.mustWait(state, stamp) && catalog.homes().equals(Homes.of(state))) {
             Plan plan = new Plan(
                     service,
                     stamp,

@@ -64,6 +64,10 @@ public final class Candidates {
         remove(state, candidate -> candidate.release().equals(release));
     }
 
+    public static void clear(WritableRows state) {
+        store(state, List.of());
+    }
+
     /** Forgets a release that is activated, and those of its application whose deployments seem to have ended. */
     public static void activated(WritableRows state, Release release, long stamp) {
         remove(

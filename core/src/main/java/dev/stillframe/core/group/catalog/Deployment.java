@@ -5,6 +5,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +24,10 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
 
     public static byte[] key() {
         return StateKeys.Space.DEPLOYMENT.key().toBytes();
+    }
+
+    public static boolean isUnconfirmed(Rows state) {
+        return of(state.get(key())).unconfirmed();
     }
 
     /** Whether some changes touch this row or a jar. Those have the lowest keys of all. */

@@ -1,41 +1,90 @@
 package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.StateKeys.Space;
+import dev.stillframe.core.group.state.Draft;
+import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Json;
+import dev.stillframe.core.runtime.call.Refusal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * Which releases a new group may still be given from an older one. Once a deployment has reached the group itself, what
- * another group runs may be older. A row for each such application says so until the group is confirmed.
+ * The rows that all groups have alike, which a new group copies from an older one. Its first state has them as they were when
+ * {@code group add} began. It takes no deployment, drop or shard until it has copied them again as a member of the cluster.
  */
 public final class Equipment {
+    /** A longer row of the jars is a jar, whose key names its contents. It travels alone. */
+    private static final int LEAST_JAR_BYTES = 4 << 10;
+
+    private static final List<Space> SHARED =
+            List.of(Space.DEPLOYMENT, Space.JARS, Space.PAST_RELEASES, Space.LEFTOVERS);
+
     private Equipment() {}
 
-    /** Whether the group may have missed the deployment of a release. */
-    public static boolean lacks(Rows state, Release release) {
-        Deployment own = Deployment.of(state.get(Deployment.key()));
-        return own.unconfirmed()
-                ? !own.releases().contains(release) && state.get(key(release)) == null
-                : own.releases().stream().noneMatch(each -> each.application().equals(release.application()));
+    /** Leaves out what concerns only the rows that lie in this state. */
+    public static List<Entry> sharedRows(Rows state) {
+        Draft shared = Snapshot.EMPTY.edit();
+        rowsOf(state).stream()
+                .filter(row -> row.key()[1] != Space.LEFTOVERS.ordinal())
+                .forEach(row -> shared.put(row.key(), row.value()));
+        new Leftovers(List.of(), Leftovers.of(state).services()).store(shared);
+        Candidates.clear(shared);
+        return rowsOf(shared);
     }
 
-    /** Notes that a deployment has activated a release here. */
-    public static void deployed(WritableRows state, Release release) {
-        if (Deployment.of(state.get(Deployment.key())).unconfirmed()) {
-            state.put(key(release), new byte[] {1});
+    public static boolean isJar(Entry row) {
+        return row.key()[1] == Space.JARS.ordinal() && row.value().length >= LEAST_JAR_BYTES;
+    }
+
+    /** For the last message, in which an empty value stands for a jar that the group must have. */
+    public static List<Entry> withoutJars(List<Entry> rows) {
+        return rows.stream()
+                .map(row -> isJar(row) ? new Entry(row.key(), new byte[0]) : row)
+                .toList();
+    }
+
+    /**
+     * Does nothing in a group that has been equipped.
+     *
+     * @param place takes the group's new word on where shards lie, and ends its block
+     * @throws Refusal with {@link Code#CONFLICT} if it lacks a jar
+     */
+    public static Answer take(WritableRows state, List<Entry> rows, boolean last, Consumer<Homes> place)
+            throws Refusal {
+        // A new group on empty volumes has no first state, and so no mark.
+        boolean awaited = Deployment.isUnconfirmed(state)
+                || (Deployment.of(state.get(Deployment.key())).releases().isEmpty()
+                        && rows.stream().anyMatch(row -> !last || Arrays.equals(row.key(), Deployment.key())));
+        if (awaited && last) {
+            replace(state, rows, place);
+        } else if (awaited) {
+            rows.forEach(row -> state.put(row.key(), row.value()));
         }
+        return new Answer(Json.object(out -> out.writeBooleanField("result", true)));
     }
 
-    /** Ends the group's doubt. */
-    public static void confirm(WritableRows state) {
-        Deployment own = Deployment.of(state.get(Deployment.key()));
-        if (own.unconfirmed()) {
-            own.releases().forEach(release -> state.delete(key(release)));
-            state.put(Deployment.key(), own.unconfirmed(false).toBytes());
+    private static void replace(WritableRows state, List<Entry> rows, Consumer<Homes> place) throws Refusal {
+        if (rows.stream().anyMatch(row -> row.value().length == 0 && state.get(row.key()) == null)) {
+            throw new Refusal(Code.CONFLICT, "the new group lacks a jar that the others have");
         }
+        Homes heard = Homes.of(state);
+        rowsOf(state).stream()
+                .filter(old -> rows.stream().noneMatch(row -> Arrays.equals(row.key(), old.key())))
+                .forEach(old -> state.delete(old.key()));
+        rows.stream().filter(row -> row.value().length > 0).forEach(row -> state.put(row.key(), row.value()));
+        place.accept(Homes.of(state).withLaterOf(heard, (_, _) -> true));
     }
 
-    private static byte[] key(Release release) {
-        return StateKeys.Space.DEPLOYED_HERE.key().string(release.application()).toBytes();
+    private static List<Entry> rowsOf(Rows state) {
+        return SHARED.stream()
+                .flatMap(space -> StateKeys.under(state, space.key().toBytes(), Integer.MAX_VALUE).stream())
+                .toList();
     }
 }

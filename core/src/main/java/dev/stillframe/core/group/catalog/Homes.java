@@ -7,6 +7,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.state.Rows;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /**
  * Where the shards that have ever moved now lie, and how many the resharded services have, as far as one group knows. Its word is final about the shards that it
@@ -73,6 +74,20 @@ public record Homes(SortedMap<String, Home> moved, SortedMap<String, Count> resh
         SortedMap<String, Count> changed = new TreeMap<>(resharded);
         changed.put(service, count);
         return new Homes(moved, changed);
+    }
+
+    /** This word, with each later count of another's, and each later home that passes a test. */
+    public Homes withLaterOf(Homes other, BiPredicate<String, Home> taken) {
+        SortedMap<String, Home> homes = new TreeMap<>(moved);
+        other.moved.forEach((shard, home) -> {
+            if (home.epoch() > epochOf(shard) && taken.test(shard, home)) {
+                homes.put(shard, home);
+            }
+        });
+        SortedMap<String, Count> counts = new TreeMap<>(resharded);
+        other.resharded.forEach((service, count) ->
+                counts.merge(service, count, (old, _) -> old.generation() < count.generation() ? count : old));
+        return new Homes(homes, counts);
     }
 
     public Count countOf(ServiceType service) {

@@ -43,7 +43,7 @@ public final class StateKeys {
         RESHARDS,
         MERGED_QUEUES,
         SKEW,
-        DEPLOYED_HERE;
+        RESERVATION;
 
         /** The start of a key in this space. */
         public Encoder key() {

@@ -239,7 +239,7 @@ public final class BlockRun {
             case Item.Disown disown -> receipts.disown(disown.key());
             case Item.Prune prune -> prune.channel().prune(draft, prune.upTo());
             case Item.Install install -> {
-                Jars.store(draft, install.release(), install.jar());
+                Jars.store(draft, install.release(), install.jar(), regime.version() >= Version.THIRD);
                 addedBytes += install.jar().length;
                 Item.write(new Item.Install(install.release(), new byte[0]), shown);
             }

@@ -3,7 +3,7 @@ package dev.stillframe.core.updates.propose;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Candidates;
-import dev.stillframe.core.group.catalog.Equipment;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.LeftKeys;
@@ -11,6 +11,7 @@ import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.catalog.RolledBackFields;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.state.Rows;
@@ -35,7 +36,9 @@ final class DeployJob implements Job {
     private final Release release;
     private final boolean activating;
     private byte @Nullable [] jar;
+    private final TurnWait turn;
     private boolean reviewed;
+    private boolean broughtJar;
 
     /** With a jar it installs, and without one it activates. */
     DeployJob(Leading leading, Rereads rereads, Ticket ticket, Release release, byte @Nullable [] jar) {
@@ -45,13 +48,48 @@ final class DeployJob implements Job {
         this.release = release;
         this.activating = jar == null;
         this.jar = jar;
+        this.turn = new TurnWait(leading.node(), Reservation.holderOf(release));
         this.data = new DataCheck(leading, rereads, activating);
     }
 
     @Override
     public boolean attempt(Cut cut) {
+        if (!reserves(cut)) {
+            return proceed(cut);
+        }
+        try {
+            if (activating && reservation(cut) == null) {
+                requireActive(cut);
+                cut.reply(ticket, new Answer(new byte[0]));
+                return true;
+            }
+            return (activating || turn.isOver(cut)) && proceed(cut);
+        } catch (Refusal e) {
+            cut.refuse(ticket, e.failure());
+            return true;
+        }
+    }
+
+    private static boolean reserves(Cut cut) {
+        return cut.run().regime().version() >= Version.THIRD;
+    }
+
+    private @Nullable Reservation reservation(Cut cut) {
+        return Reservation.heldBy(cut.run().state(), Reservation.holderOf(release));
+    }
+
+    /** With no reservation, this is either a repeat, or so late that it would undo another deployment in this group alone. */
+    private void requireActive(Cut cut) throws Refusal {
+        if (!Deployment.of(cut.run().state().get(Deployment.key())).releases().contains(release)) {
+            throw new Refusal(
+                    Code.UNAVAILABLE, Topology.groupName(leading.node().group()) + " has stopped waiting for it");
+        }
+    }
+
+    private boolean proceed(Cut cut) {
         if (jar != null) {
             byte[] installed = jar;
+            broughtJar = Jars.find(cut.run().state(), release) == null;
             try {
                 Room.checkJar(leading, cut, release, installed);
             } catch (Refusal e) {
@@ -63,11 +101,6 @@ final class DeployJob implements Job {
             cut.want();
             jar = null;
             return false;
-        }
-        boolean equipping = ticket.forward().command() instanceof Command.Equip;
-        if (equipping && !Equipment.lacks(cut.run().state(), release)) {
-            cut.reply(ticket, withdraw(cut, release));
-            return true;
         }
         Placement placement = leading.catalogs().placement(release);
         long givingUpAt = ticket.deadlineAt() - (rereads.isReading(release) ? REPLY_MICROS : 0);
@@ -86,12 +119,15 @@ final class DeployJob implements Job {
         if (placement == null || cut.stamp() <= ticket.forward().after()) {
             return false;
         }
-        placement = placement.with(Homes.of(cut.run().state()));
+        placement = rehomed(cut, placement.with(Homes.of(cut.run().state())));
         List<String> obstacles = obstacles(cut, placement);
         if (obstacles == null) {
             return false;
         }
         if (!obstacles.isEmpty()) {
+            if (reserves(cut) && broughtJar && reservation(cut) == null) {
+                Jars.remove(cut.writes(), release);
+            }
             withdraw(cut, release);
             cut.refuse(
                     ticket,
@@ -101,17 +137,33 @@ final class DeployJob implements Job {
             return true;
         }
         if (activating) {
-            if (!equipping) {
-                Equipment.deployed(cut.writes(), release);
-            }
             activate(cut, placement);
+        } else if (reserves(cut)) {
+            reserve(cut, placement);
         }
         cut.reply(ticket, new Answer(new byte[0]));
         return true;
     }
 
-    /** Takes down the fence of a release that will not be activated. */
+    private void reserve(Cut cut, Placement placement) {
+        List<Integer> newHomes = placement
+                .shards()
+                .filter(shard -> !cut.run().catalog().isShard(shard.name()))
+                .map(Shard::group)
+                .distinct()
+                .toList();
+        boolean first = broughtJar && reservation(cut) == null;
+        new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first, newHomes)
+                .store(cut.writes());
+    }
+
+    /** Takes down the fence and the reservation of a release that will not be activated. */
     static Answer withdraw(Cut cut, Release release) {
+        Reservation held = Reservation.heldBy(cut.run().state(), Reservation.holderOf(release));
+        if (held != null && held.broughtJar()) {
+            Jars.remove(cut.writes(), release);
+        }
+        Reservation.end(cut.writes(), Reservation.holderOf(release));
         Candidates.withdraw(cut.writes(), release);
         cut.want();
         return new Answer(new byte[0]);
@@ -136,22 +188,21 @@ final class DeployJob implements Job {
                 : lost;
     }
 
-    /** A shard whose turn falls on a removed group is new, or that could not have retired. It goes to the lowest that is left. */
-    private void rehome(Cut cut, Placement placement) {
+    /**
+     * A shard whose turn falls on a removed group goes to the lowest that is left. This group may only have missed its move, so
+     * its epoch stays, and the owner's word outranks this one. Release 0.2.0 raises the epoch, and all groups must agree.
+     */
+    private Placement rehomed(Cut cut, Placement placement) {
         Topology topology = leading.node().topology();
-        Homes known = Homes.of(cut.run().state());
-        Homes homes = known;
+        Homes homes = placement.homes();
         for (Shard shard : placement.shards().toList()) {
-            if (!topology.hasGroup(homes.groupOf(shard.name(), shard.firstGroup()))) {
+            if (!topology.hasGroup(shard.group())) {
+                long epoch = homes.epochOf(shard.name()) + (reserves(cut) ? 0 : topology.epoch());
                 homes = homes.with(
-                        shard.name(),
-                        new Homes.Home(
-                                topology.groupNumbers().getFirst(), homes.epochOf(shard.name()) + topology.epoch()));
+                        shard.name(), new Homes.Home(topology.groupNumbers().getFirst(), epoch));
             }
         }
-        if (!homes.equals(known)) {
-            cut.add(new Item.Place(homes));
-        }
+        return placement.with(homes);
     }
 
     private void activate(Cut cut, Placement placement) {
@@ -171,7 +222,13 @@ final class DeployJob implements Job {
         if (deployed != null && cut.run().regime().version() >= Version.THIRD) {
             RolledBackFields.note(cut.writes(), deployed, placement);
         }
-        rehome(cut, placement);
+        if (reserves(cut)) {
+            Reservation.end(cut.writes(), Reservation.holderOf(release));
+            Jars.trim(cut.writes(), release);
+        }
+        if (!placement.homes().equals(Homes.of(state))) {
+            cut.add(new Item.Place(placement.homes()));
+        }
         cut.add(new Item.Retire(release));
         cut.add(new Item.Activate(release));
     }

@@ -1,6 +1,5 @@
 package dev.stillframe.core.updates.propose;
 
-import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.across.message.Acknowledgements;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Courier;
@@ -9,6 +8,7 @@ import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.across.reshard.Resharder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.Equipment;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.EpochRegister;
@@ -202,7 +202,15 @@ public final class Proposer {
             case Command.Recall recall -> new RecallJob(ticket, recall.request());
             case Command.Install install -> new DeployJob(leading, rereads, ticket, install.release(), install.jar());
             case Command.Activate activate -> new DeployJob(leading, rereads, ticket, activate.release(), null);
-            case Command.Equip equip -> new DeployJob(leading, rereads, ticket, equip.release(), null);
+            case Command.Equip equip ->
+                new RequestJob(
+                        ticket,
+                        cut -> Equipment.take(
+                                cut.writes(), equip.rows(), equip.last(), homes -> cut.add(new Item.Place(homes))));
+            case Command.Reserve reserve ->
+                new ReserveJob(ticket, reserve.holder(), new TurnWait(node, reserve.holder()));
+            case Command.Renew renew -> new RenewalJob(ticket, renew.holder());
+            case Command.Unreserve done -> new RequestJob(ticket, cut -> ReserveJob.end(cut, done.holder()));
             case Command.Withdraw withdraw ->
                 new RequestJob(ticket, cut -> DeployJob.withdraw(cut, withdraw.release()));
             case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
@@ -216,8 +224,11 @@ public final class Proposer {
                 new RequestJob(
                         ticket,
                         cut -> EpochRegister.propose(cut.writes(), node.settings(), next.epoch(), next.change()));
-            case Command.ConfirmReleases confirm ->
-                new RequestJob(ticket, cut -> Founding.confirm(cut.writes(), confirm.releases()));
+            case Command.WriteOff off ->
+                new RequestJob(
+                        ticket,
+                        cut -> mover.writeOff(
+                                cut.writes(), cut.run().catalog(), cut.stamp(), off.group(), off.epoch()));
             case Command.RetireGroup retire ->
                 new RequestJob(
                         ticket, cut -> mover.retire(cut.writes(), cut.run().catalog(), cut.stamp(), retire.epoch()));

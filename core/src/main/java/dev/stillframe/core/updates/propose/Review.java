@@ -92,9 +92,11 @@ final class Review {
         if (reshard != null && (!reshard.isDecided() || TimerSorting.of(state) != null)) {
             obstacles.add(reshard.describe() + "; deploy when that is done");
         }
-        if (Retirement.hasBegun(state) && next.shards().anyMatch(shard -> shard.group() == group)) {
-            obstacles.add("a new service would lie in " + Topology.groupName(group)
-                    + "; first finish `stillframe group remove " + Topology.groupName(group) + "`");
+        for (int leaving : Retirement.groupsLeaving(state, group)) {
+            if (next.shards().anyMatch(shard -> shard.group() == leaving)) {
+                obstacles.add("a new service would lie in " + Topology.groupName(leaving)
+                        + "; first finish `stillframe group remove " + Topology.groupName(leaving) + "`");
+            }
         }
         Move.all(state).stream()
                 .filter(move -> move.phase() != Move.Phase.PURGING)

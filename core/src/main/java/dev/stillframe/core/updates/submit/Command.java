@@ -3,10 +3,12 @@ package dev.stillframe.core.updates.submit;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.across.reshard.Plan;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.runtime.call.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +40,17 @@ public sealed interface Command {
     /** The second half, once every group has the jar. */
     record Activate(Release release) implements Command {}
 
-    /** Activates an older group's release in a new one, unless a deployment has overtaken it. From cluster version 3 on. */
-    record Equip(Release release) implements Command {}
+    /** Gives a new group one of an older group's jars, or at last all of its shared rows. From cluster version 3 on. */
+    record Equip(List<Entry> rows, boolean last) implements Command {}
+
+    /** Reserves a group for a drop. From cluster version 3 on. */
+    record Reserve(String holder) implements Command {}
+
+    /** Prolongs the reservation of a deployment or a drop. */
+    record Renew(String holder) implements Command {}
+
+    /** Ends it. */
+    record Unreserve(String holder) implements Command {}
 
     /** Deletes what is left of a removed table or service. */
     record Drop(String name) implements Command {}
@@ -61,8 +72,8 @@ public sealed interface Command {
     /** Offers a change as the one that begins an epoch, and asks which was taken. */
     record ProposeEpoch(long epoch, String change) implements Command {}
 
-    /** Tells a new group that it has missed no deployment, if it runs these releases. */
-    record ConfirmReleases(List<Release> releases) implements Command {}
+    /** Has a group vouch that another, which cannot be asked, holds nothing, and give it nothing until an epoch ends. */
+    record WriteOff(int group, long epoch) implements Command {}
 
     /** Asks where a service's shards lie. */
     record DescribeShards(String service) implements Command {}
@@ -71,7 +82,7 @@ public sealed interface Command {
     record ReshardService(String service, int shards) implements Command {}
 
     static Command read(Decoder in) {
-        return switch (in.below(16)) {
+        return switch (in.below(19)) {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
             case 1 -> new Barrier();
             case 2 -> new Install(Release.read(in), in.bytes());
@@ -81,8 +92,11 @@ public sealed interface Command {
             case 7 -> new RetireGroup();
             case 11 -> new RetireGroup(in.i64());
             case 12 -> new ProposeEpoch(in.i64(), in.string());
-            case 13 -> new ConfirmReleases(in.list(Release::read));
-            case 14 -> new Equip(Release.read(in));
+            case 13 -> new WriteOff(in.below(Topology.MOST_GROUPS), in.i64());
+            case 14 -> new Equip(in.list(_ -> new Entry(in.bytes(), in.bytes())), in.bool());
+            case 18 -> new Reserve(in.string());
+            case 17 -> new Renew(in.string());
+            case 16 -> new Unreserve(in.string());
             case 15 -> new Recall(Request.parse(in));
             case 8 -> new DescribeShards(in.string());
             case 9 -> {
@@ -111,14 +125,20 @@ public sealed interface Command {
                 out.bytes(install.jar());
             }
             case Activate activate -> activate.release().write(out.u8(3));
-            case Equip equip -> equip.release().write(out.u8(14));
+            case Equip equip ->
+                out.u8(14)
+                        .list(equip.rows(), (row, to) -> to.bytes(row.key()).bytes(row.value()))
+                        .bool(equip.last());
+            case Reserve reserve -> out.u8(18).string(reserve.holder());
+            case Renew renew -> out.u8(17).string(renew.holder());
+            case Unreserve unreserve -> out.u8(16).string(unreserve.holder());
             case Withdraw withdraw -> withdraw.release().write(out.u8(10));
             case Messages messages -> messages.triage().write(out.u8(5));
             case MoveShard move -> out.u8(6).string(move.shard()).varint(move.group());
             case RetireGroup retire when retire.epoch() == Retirement.ANY_EPOCH -> out.u8(7);
             case RetireGroup retire -> out.u8(11).i64(retire.epoch());
             case ProposeEpoch propose -> out.u8(12).i64(propose.epoch()).string(propose.change());
-            case ConfirmReleases confirm -> out.u8(13).list(confirm.releases(), Release::write);
+            case WriteOff off -> out.u8(13).varint(off.group()).i64(off.epoch());
             case DescribeShards survey -> out.u8(8).string(survey.service());
             case ReshardService reshard ->
                 out.u8(9).string(reshard.service()).varint(reshard.shards()).varint(0);
@@ -131,11 +151,15 @@ public sealed interface Command {
             case Call call -> (int) HeapBytes.of(call.request().argument().length);
             case Recall recall -> (int) HeapBytes.of(recall.request().argument().length);
             case Install install -> install.jar().length;
+            case Equip equip ->
+                equip.rows().stream().mapToInt(row -> row.value().length).sum();
             case ProposeEpoch propose -> propose.change().length();
             case Barrier _,
-                    ConfirmReleases _,
+                    WriteOff _,
                     Activate _,
-                    Equip _,
+                    Reserve _,
+                    Renew _,
+                    Unreserve _,
                     Withdraw _,
                     Drop _,
                     Messages _,

@@ -8,6 +8,7 @@ import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -17,13 +18,13 @@ import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Tokens;
 import dev.stillframe.core.runtime.node.Node;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,8 @@ public final class Deployer {
     private final Node node;
     private final Submissions submissions;
     private final Tokens tokens;
+    /** Whether its one command has had its outcome. */
+    private boolean ended;
 
     public Deployer(Node node, Submissions submissions, Tokens tokens) {
         this.node = node;
@@ -76,48 +79,13 @@ public final class Deployer {
                 deploy(jar, spreadOf.applyAsInt(release.application()), spreadOf, done);
                 return;
             }
-            spread(release, jar, done);
+            inEveryGroup((groups, then) -> install(groups, release, jar, then), ending(done));
         });
     }
 
-    /** Brings a new group up to the releases that this one runs, since deployments that it did not hear of have left it out. */
-    public void equip(int group, Supplier<Rows> certified, Consumer<Response> done) {
-        if (node.topology().version() < Version.THIRD) {
-            equip(group, releasesOf(certified.get()), certified.get(), done);
-            return;
-        }
-        confirm(group, certified, response -> {
-            if (response instanceof Failure failure && failure.code() == Code.CONFLICT) {
-                equip(group, releasesOf(certified.get()), certified.get(), equipped -> {
-                    if (equipped instanceof Answer) {
-                        confirm(group, certified, done);
-                    } else {
-                        done.accept(equipped);
-                    }
-                });
-            } else {
-                done.accept(response);
-            }
-        });
-    }
-
-    /** The barrier brings a leader's certified state up to every deployment that was acknowledged. */
-    private void confirm(int group, Supplier<Rows> certified, Consumer<Response> done) {
-        ask(node.group(), new Command.Barrier(), barrier -> {
-            if (barrier instanceof Answer) {
-                ask(group, new Command.ConfirmReleases(releasesOf(certified.get())), done);
-            } else {
-                done.accept(barrier);
-            }
-        });
-    }
-
-    private static List<Release> releasesOf(Rows state) {
-        return Deployment.of(state.get(Deployment.key())).releases();
-    }
-
-    private void ask(int group, Command command, Consumer<Response> done) {
-        submissions.submit(group, command, 0, node.now() + ROUND_MICROS, (response, _) -> done.accept(response));
+    /** Under cluster version 2, brings a new group up to the releases of an older one's state, by deploying them there. */
+    public void equip(int group, Rows state, Consumer<Response> done) {
+        equip(group, Deployment.of(state.get(Deployment.key())).releases(), state, done);
     }
 
     private void equip(int group, List<Release> releases, Rows state, Consumer<Response> done) {
@@ -126,9 +94,8 @@ public final class Deployer {
             return;
         }
         Release release = releases.getFirst();
-        Command second =
-                node.topology().version() < Version.THIRD ? new Command.Activate(release) : new Command.Equip(release);
-        install(List.of(group), release, Objects.requireNonNull(state.get(Jars.key(release))), second, response -> {
+
+        install(List.of(group), release, Objects.requireNonNull(state.get(Jars.key(release))), response -> {
             if (response instanceof Answer) {
                 equip(group, releases.subList(1, releases.size()), state, done);
             } else {
@@ -137,22 +104,33 @@ public final class Deployer {
         });
     }
 
-    /** It starts again if the groups have changed meanwhile. */
-    private void spread(Release release, byte[] jar, Consumer<Response> done) {
+    /** It starts again if the groups have changed meanwhile. A refusal then no longer means that nothing was done. */
+    private void inEveryGroup(BiConsumer<List<Integer>, Consumer<Response>> rounds, Consumer<Response> done) {
         List<Integer> groups = node.topology().groupNumbers();
-        install(groups, release, jar, new Command.Activate(release), response -> {
+        rounds.accept(groups, first -> {
             if (groups.equals(node.topology().groupNumbers())) {
-                done.accept(response);
-            } else {
-                spread(release, jar, done);
+                done.accept(first);
+                return;
             }
+            inEveryGroup(rounds, again -> {
+                boolean begun = !(first instanceof Failure refusal) || refusal.code() == Code.OUTCOME_UNKNOWN;
+                if (!begun || !(again instanceof Failure failure)) {
+                    done.accept(again);
+                } else if (failure.code() == Code.NOT_FOUND && first instanceof Answer) {
+                    done.accept(first);
+                } else {
+                    done.accept(new Failure(
+                            Code.OUTCOME_UNKNOWN,
+                            "the groups changed meanwhile, so run this again: " + failure.message()));
+                }
+            });
         });
     }
 
-    private void install(List<Integer> groups, Release release, byte[] jar, Command second, Consumer<Response> done) {
+    private void install(List<Integer> groups, Release release, byte[] jar, Consumer<Response> done) {
         tell(groups, new Command.Install(release, jar), 0, (failures, installed) -> {
             if (failures.isEmpty()) {
-                activate(groups, release, second, installed, done);
+                activate(groups, release, installed, done);
             } else {
                 giveUp(groups, release, failures, done);
             }
@@ -165,8 +143,10 @@ public final class Deployer {
                 .filter(failure -> !failure.message().endsWith(Command.Install.UNFINISHED))
                 .findFirst()
                 .orElse(null);
-        if (refusal == null || node.topology().version() < Version.THIRD) {
+        if (node.topology().version() < Version.THIRD) {
             done.accept(failures.getFirst());
+        } else if (refusal == null) {
+            unreserve(groups, Reservation.holderOf(release), failures.getFirst(), done);
         } else {
             tell(groups, new Command.Withdraw(release), 0, WITHDRAWAL_MICROS, (_, _) -> done.accept(refusal));
         }
@@ -174,7 +154,38 @@ public final class Deployer {
 
     /** Deletes what deployments have left of a table or a service, in whichever groups have some. */
     public void drop(String name, Consumer<Response> done) {
-        List<Integer> groups = node.topology().groupNumbers();
+        inEveryGroup(
+                node.topology().version() < Version.THIRD
+                        ? (groups, then) -> drop(groups, name, then)
+                        : (groups, then) -> reserveAndDrop(groups, name, then),
+                ending(done));
+    }
+
+    /** What is removed in one group must be so in all, and stay so until all have deleted it. */
+    private void reserveAndDrop(List<Integer> groups, String name, Consumer<Response> done) {
+        String holder = Reservation.holderOfDrop(name);
+        Consumer<Response> end = response -> unreserve(groups, holder, response, done);
+        gather(groups, new Command.Reserve(holder), 0, ROUND_MICROS, (replies, _) -> {
+            List<Failure> failures = failuresAmong(replies);
+            if (!failures.isEmpty()) {
+                end.accept(new Failure(Code.UNAVAILABLE, failures.getFirst().message()));
+            } else if (replies.stream()
+                            .map(reply -> ByteBuffer.wrap(((Answer) reply).json()))
+                            .distinct()
+                            .count()
+                    > 1) {
+                end.accept(new Failure(Code.BAD_REQUEST, "the groups run different versions: deploy again first"));
+            } else {
+                drop(groups, name, end);
+            }
+        });
+    }
+
+    private void unreserve(List<Integer> groups, String holder, Response outcome, Consumer<Response> done) {
+        tell(groups, new Command.Unreserve(holder), 0, WITHDRAWAL_MICROS, (_, _) -> done.accept(outcome));
+    }
+
+    private void drop(List<Integer> groups, String name, Consumer<Response> done) {
         tell(groups, new Command.Drop(name), 0, (failures, _) -> {
             if (failures.stream().anyMatch(failure -> failure.code() != Code.NOT_FOUND)) {
                 done.accept(new Failure(
@@ -187,11 +198,10 @@ public final class Deployer {
         });
     }
 
-    private void activate(
-            List<Integer> groups, Release release, Command second, long installed, Consumer<Response> done) {
+    private void activate(List<Integer> groups, Release release, long installed, Consumer<Response> done) {
         tell(
                 groups,
-                second,
+                new Command.Activate(release),
                 installed,
                 (failures, activated) -> done.accept(
                         failures.isEmpty()
@@ -232,19 +242,63 @@ public final class Deployer {
             long after,
             long allowedMicros,
             BiConsumer<List<Failure>, Long> then) {
+        gather(groups, command, after, allowedMicros, (replies, stamp) -> then.accept(failuresAmong(replies), stamp));
+    }
+
+    private void gather(
+            List<Integer> groups,
+            Command command,
+            long after,
+            long allowedMicros,
+            BiConsumer<List<Response>, Long> then) {
         List<Long> stamps = new ArrayList<>();
-        List<Failure> failures = new ArrayList<>();
+        List<Response> replies = new ArrayList<>();
         for (int group : groups) {
             submissions.submit(group, command, after, node.now() + allowedMicros, (response, stamp) -> {
                 stamps.add(stamp);
-                if (response instanceof Failure failure) {
-                    failures.add(failure);
+                replies.add(response);
+                String holder = holderIn(command);
+                if (holder != null && response instanceof Answer) {
+                    keepReserved(group, holder);
                 }
                 if (stamps.size() == groups.size()) {
-                    then.accept(failures, Collections.max(stamps));
+                    then.accept(replies, Collections.max(stamps));
                 }
             });
         }
+    }
+
+    /** Null unless the command reserves a group. */
+    private @Nullable String holderIn(Command command) {
+        return switch (command) {
+            case Command.Install install
+            when node.topology().version() >= Version.THIRD -> Reservation.holderOf(install.release());
+            case Command.Reserve reserve -> reserve.holder();
+            default -> null;
+        };
+    }
+
+    private void keepReserved(int group, String holder) {
+        submissions.submit(
+                group, new Command.Renew(holder), 0, node.now() + Reservation.LEASE_MICROS, (response, _) -> {
+                    if (!ended && response instanceof Answer) {
+                        keepReserved(group, holder);
+                    }
+                });
+    }
+
+    private Consumer<Response> ending(Consumer<Response> done) {
+        return response -> {
+            ended = true;
+            done.accept(response);
+        };
+    }
+
+    private static List<Failure> failuresAmong(List<Response> replies) {
+        return replies.stream()
+                .filter(Failure.class::isInstance)
+                .map(Failure.class::cast)
+                .toList();
     }
 
     private Answer answer(Release release, long stamp) {

@@ -1,0 +1,71 @@
+package dev.stillframe.core.group.catalog;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's promise to the deployment or drop that is between its two rounds: no other, and no move, resharding or removal of a
+ * group, begins before that has ended. It lapses, since the node that took it may die. It is one row, from cluster version 3 on.
+ *
+ * @param holder names the command, so that one which is run again goes on with it
+ * @param broughtJar whether no other try at this deployment can have needed its jar
+ * @param newHomes the groups that get a shard by it
+ */
+public record Reservation(String holder, long untilStamp, boolean broughtJar, List<Integer> newHomes) {
+    /** Its command's node renews it while it waits for other groups. */
+    public static final long LEASE_MICROS = 4_000_000;
+
+    public static String holderOf(Release release) {
+        return "deploy " + release.application() + " " + release.version() + " " + release.spread();
+    }
+
+    public static String holderOfDrop(String name) {
+        return "drop " + name;
+    }
+
+    /** Also one that has lapsed. */
+    public static @Nullable Reservation of(Rows state) {
+        byte[] row = state.get(key());
+        if (row == null) {
+            return null;
+        }
+        Decoder in = new Decoder(row);
+        return new Reservation(in.string(), in.varint(), in.bool(), in.list(_ -> in.below(Topology.MOST_GROUPS)));
+    }
+
+    public static @Nullable Reservation inForce(Rows state, long stamp) {
+        Reservation known = of(state);
+        return known != null && stamp < known.untilStamp ? known : null;
+    }
+
+    /** Lapsed or not, since then nothing else has taken the group meanwhile. */
+    public static @Nullable Reservation heldBy(Rows state, String holder) {
+        Reservation known = of(state);
+        return known != null && known.holder.equals(holder) ? known : null;
+    }
+
+    public static void end(WritableRows state, String holder) {
+        if (heldBy(state, holder) != null) {
+            state.delete(key());
+        }
+    }
+
+    public Reservation renewedAt(long stamp) {
+        return new Reservation(holder, stamp + LEASE_MICROS, broughtJar, newHomes);
+    }
+
+    public void store(WritableRows state) {
+        Encoder row = new Encoder().string(holder).varint(untilStamp).bool(broughtJar);
+        state.put(key(), row.list(newHomes, (group, out) -> out.varint(group)).toBytes());
+    }
+
+    private static byte[] key() {
+        return StateKeys.Space.RESERVATION.key().toBytes();
+    }
+}
