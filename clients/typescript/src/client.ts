@@ -118,8 +118,10 @@ export class StillframeClient {
    * It gives how many there were, once all are stored. If it rejects, some may be.
    */
   load(service: string, method: string, rows: Iterable<unknown> | AsyncIterable<unknown>): Promise<number> {
-    return new BulkLoad(service, (target, json) =>
-      this.#call(["update", target, method], json, {}, { "Idempotency-Key": randomUUID() }),
+    return new BulkLoad(
+      service,
+      (json) => this.#call(["read", service, method], json, {}, {}),
+      (target, json) => this.#call(["update", target, method], json, {}, { "Idempotency-Key": randomUUID() }),
     ).run(rows);
   }
 

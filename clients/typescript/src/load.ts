@@ -1,5 +1,5 @@
 // Sends rows to their shards, a batch at a time. Only a node knows the type of their shard key, so a batch goes to the
-// whole service first, whose refusal names each row's shard.
+// whole service first as a read, which can change nothing, and whose refusal names each row's shard.
 import { setTimeout as sleep } from "node:timers/promises";
 import { CallError } from "./error.js";
 import { stringify } from "./json.js";
@@ -17,6 +17,7 @@ type Update = (target: string, json: string) => Promise<unknown>;
 export class BulkLoad {
   constructor(
     private readonly service: string,
+    private readonly read: (json: string) => Promise<unknown>,
     private readonly update: Update,
   ) {}
 
@@ -56,31 +57,45 @@ export class BulkLoad {
     }
   }
 
-  /** Empty if the service has one shard, and so has taken the batch. */
+  /** By the name of their shard. */
   async #split(batch: string[]): Promise<Map<string, string[]>> {
+    const listed = await this.#shardsOf(batch);
+    if (listed === "") {
+      return new Map([[this.service, batch]]);
+    }
+    const shards = listed.split(",").map((shard) => `${this.service}-${shard}`);
+    if (shards.length !== batch.length) {
+      throw new Error(`a node named ${shards.length} shards for ${batch.length} rows`);
+    }
     const parts = new Map<string, string[]>();
-    try {
-      await this.update(this.service, `[${batch}]`);
-    } catch (error) {
-      const shards = hasCode(error, "bad_request", "outcome_unknown") && SHARDS.exec(error.reason)?.[1];
-      if (!shards) {
-        throw error;
-      }
-      for (const [index, shard] of shards.split(",").entries()) {
-        const rows = parts.get(shard) ?? [];
-        rows.push(batch[index] as string);
-        parts.set(shard, rows);
-      }
+    for (const [index, shard] of shards.entries()) {
+      const rows = parts.get(shard) ?? [];
+      rows.push(batch[index] as string);
+      parts.set(shard, rows);
     }
     return parts;
   }
 
-  /** After a resharding the shard is gone, or refuses the rows. Either way nothing has changed, so they are sorted anew. */
+  /** No service can choose the text of a `not_found`. The list is empty if the service has no shards. */
+  async #shardsOf(batch: string[]): Promise<string> {
+    try {
+      await this.read(`[${batch}]`);
+    } catch (error) {
+      const shards = isNotFound(error) ? SHARDS.exec(error.reason)?.[1] : undefined;
+      if (shards === undefined) {
+        throw error;
+      }
+      return shards;
+    }
+    throw new RangeError(`a load needs an update, and this method of ${this.service} is a read`);
+  }
+
+  /** After a resharding the shard is gone, or the rows are not all its own. Nothing has changed, so they are sorted anew. */
   async #sendTo(shard: string, rows: string[], tries: number): Promise<void> {
     try {
-      await this.update(`${this.service}-${shard}`, `[${rows}]`);
+      await this.update(shard, `[${rows}]`);
     } catch (error) {
-      if (tries === MOST_TRIES || !hasCode(error, "not_found", "service_error")) {
+      if (tries === MOST_TRIES || !isNotFound(error)) {
         throw error;
       }
       await sleep(PAUSE_MS * tries);
@@ -89,6 +104,6 @@ export class BulkLoad {
   }
 }
 
-function hasCode(error: unknown, ...codes: CallError["code"][]): error is CallError {
-  return error instanceof CallError && codes.includes(error.code);
+function isNotFound(error: unknown): error is CallError {
+  return error instanceof CallError && error.code === "not_found";
 }

@@ -5,9 +5,11 @@ import { answer, mockNode, refuse, type Step, verdict } from "./mock.js";
 
 const DONE = answer(1, "null");
 
-function shards(list: string): Step {
-  return verdict({ error: { code: "bad_request", message: `books: the shards of its rows are [${list}]` } });
+function shards(list: string, code = "not_found"): Step {
+  return verdict({ error: { code, message: `books: the shards of its rows are [${list}]` } });
 }
+
+const unsharded: Step = (response) => (response.req.url?.includes("/read/") ? shards("") : DONE)(response);
 
 async function load(t: TestContext, script: Step[], rows: unknown[]): Promise<string[]> {
   const node = await mockNode(t, script);
@@ -28,10 +30,29 @@ test("a load sorts rows anew when their shard has gone", async (t) => {
 });
 
 test("a load bounds its batches by rows and by bytes", async (t) => {
-  assert.equal((await load(t, [DONE], Array(4_001).fill(1))).length, 3);
-  assert.equal((await load(t, [DONE], Array(3).fill("x".repeat(300_000)))).length, 3);
+  assert.equal((await load(t, [unsharded], Array(4_001).fill(1))).length, 2 * 3);
+  assert.equal((await load(t, [unsharded], Array(3).fill("x".repeat(300_000)))).length, 2 * 3);
 });
 
 test("a load fails with the service's refusal", async (t) => {
   await assert.rejects(load(t, [shards("0"), refuse("rejected")], [1]), { code: "rejected" });
+});
+
+test("a load asks for the shards with a read, which can store nothing however late or often it arrives", async (t) => {
+  const node = await mockNode(t, [shards("1"), DONE]);
+  await new StillframeClient({ nodes: [node.url] }).load("books", "load", [1]);
+  assert.deepEqual(
+    node.seen.map(({ path }) => path),
+    ["/v1/read/books/load", "/v1/update/books-1/load"],
+  );
+});
+
+test("a load takes no constructor's error, and no short list, for the shards of its rows", async (t) => {
+  await assert.rejects(load(t, [shards("0", "bad_request"), DONE], [1]), { code: "bad_request" });
+  await assert.rejects(load(t, [shards("0"), DONE], [1, 2]), /1 shards for 2 rows/);
+});
+
+test("a load does not send again under a new key what may have been stored", async (t) => {
+  const script = [shards("0"), refuse("outcome_unknown"), refuse("not_found"), shards("1"), DONE];
+  await assert.rejects(load(t, script, [1]), { code: "outcome_unknown" });
 });

@@ -13,12 +13,13 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Sends rows to their shards, a batch at a time. Only a node knows the type of their shard key, so a batch goes to the whole
- * service first, whose refusal names each row's shard.
+ * service first as a read, which can change nothing, and whose refusal names each row's shard.
  */
 final class BulkLoad {
     private static final int BATCH_ROWS = 2_000;
@@ -29,11 +30,13 @@ final class BulkLoad {
     private static final Pattern SHARDS = Pattern.compile("the shards of its rows are \\[([\\d,]*)]$");
 
     private final String service;
+    private final Consumer<List<RawValue>> read;
     private final BiConsumer<String, List<RawValue>> update;
 
     /** {@code update} calls the method of a service or shard. */
-    BulkLoad(String service, BiConsumer<String, List<RawValue>> update) {
+    BulkLoad(String service, Consumer<List<RawValue>> read, BiConsumer<String, List<RawValue>> update) {
         this.service = service;
+        this.read = read;
         this.update = update;
     }
 
@@ -72,31 +75,44 @@ final class BulkLoad {
         }
     }
 
-    /** Empty if the service has one shard, and so has taken the batch. */
-    private Map<Integer, List<RawValue>> split(List<RawValue> batch) {
-        Map<Integer, List<RawValue>> parts = new TreeMap<>();
-        try {
-            update.accept(service, batch);
-        } catch (CallException e) {
-            Matcher shards = SHARDS.matcher(e.reason());
-            if ((e.code() != Code.BAD_REQUEST && e.code() != Code.OUTCOME_UNKNOWN) || !shards.find()) {
-                throw e;
-            }
-            Iterator<RawValue> rows = batch.iterator();
-            for (String shard : Objects.requireNonNull(shards.group(1)).split(",", -1)) {
-                parts.computeIfAbsent(Integer.valueOf(shard), _ -> new ArrayList<>())
-                        .add(rows.next());
-            }
+    /** By the name of their shard. */
+    private Map<String, List<RawValue>> split(List<RawValue> batch) {
+        String listed = shardsOf(batch);
+        if (listed.isEmpty()) {
+            return Map.of(service, batch);
+        }
+        String[] shards = listed.split(",", -1);
+        if (shards.length != batch.size()) {
+            throw new IllegalStateException("a node named " + shards.length + " shards for " + batch.size() + " rows");
+        }
+        Map<String, List<RawValue>> parts = new TreeMap<>();
+        for (int row = 0; row < shards.length; row++) {
+            parts.computeIfAbsent(service + "-" + shards[row], _ -> new ArrayList<>())
+                    .add(batch.get(row));
         }
         return parts;
     }
 
-    /** After a resharding the shard is gone, or refuses the rows. Either way nothing has changed, and they are sorted anew. */
-    private void sendTo(int shard, List<RawValue> rows, int tries) {
+    /** No service can choose the text of a {@code not_found}. The list is empty if the service has no shards. */
+    private String shardsOf(List<RawValue> batch) {
         try {
-            update.accept(service + "-" + shard, rows);
+            read.accept(batch);
         } catch (CallException e) {
-            if (tries == MOST_TRIES || (e.code() != Code.NOT_FOUND && e.code() != Code.SERVICE_ERROR)) {
+            Matcher shards = SHARDS.matcher(e.reason());
+            if (e.code() != Code.NOT_FOUND || !shards.find()) {
+                throw e;
+            }
+            return Objects.requireNonNull(shards.group(1));
+        }
+        throw new IllegalArgumentException("a load needs an update, and this method of " + service + " is a read");
+    }
+
+    /** After a resharding the shard is gone, or the rows are not all its own. Nothing has changed, and they are sorted anew. */
+    private void sendTo(String shard, List<RawValue> rows, int tries) {
+        try {
+            update.accept(shard, rows);
+        } catch (CallException e) {
+            if (tries == MOST_TRIES || e.code() != Code.NOT_FOUND) {
                 throw e;
             }
             try {

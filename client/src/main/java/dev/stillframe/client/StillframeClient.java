@@ -94,7 +94,10 @@ public final class StillframeClient implements AutoCloseable {
     }
 
     public long load(String service, String method, Stream<?> rows) {
-        return new BulkLoad(service, (target, batch) -> call(true, target, method, batch, Options.DEFAULT))
+        return new BulkLoad(
+                        service,
+                        batch -> call(false, service, method, batch, Options.DEFAULT),
+                        (target, batch) -> call(true, target, method, batch, Options.DEFAULT))
                 .run(rows.iterator());
     }
 

@@ -23,14 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Arguments {
     private static final String ANOTHER_RELEASE = "a value comes from another release: ";
 
-    private static final String SHARDS_OF_ROWS = "; the shards of its rows are ";
-
     private Arguments() {}
-
-    /** Whether a refusal only tells a bulk load where its rows belong. */
-    public static boolean isOfBulkLoad(Failure failure) {
-        return failure.code() == Code.BAD_REQUEST && failure.message().contains(SHARDS_OF_ROWS);
-    }
 
     /** For a value with an enum constant or a subtype that only its sender's release has. */
     public static Failure ofAnotherRelease(UnknownNameException unknown) {
@@ -64,10 +57,11 @@ public final class Arguments {
             throw new Refusal(
                     Code.BAD_REQUEST, "the argument is too large (" + limits.describe(Limit.VALUE_BYTES) + ")");
         }
-        return convert(named.getFirst(), limits, Code.BAD_REQUEST, () -> {
+        boolean asksForShards = asksForShards(method, request);
+        Invocation call = convert(named.getFirst(), limits, Code.BAD_REQUEST, () -> {
             Object argument = method.argument().fromJson(request.argument());
-            if (named.size() > 1) {
-                refuseIfBulk(method, argument, named);
+            if (asksForShards) {
+                return new Invocation(named.getFirst(), method, argument);
             }
             return new Invocation(
                     pick(
@@ -78,6 +72,18 @@ public final class Arguments {
                     method,
                     argument);
         });
+        if (asksForShards) {
+            throw namingShards(method, shardsOfRows(call, limits));
+        }
+        if (request.update()
+                && shardsOfRows(call, limits).stream()
+                        .anyMatch(shard -> shard != call.shard().index())) {
+            throw new Refusal(
+                    Code.NOT_FOUND,
+                    "some of these rows are not those of " + call.shard().name()
+                            + ": use a client's load, which sorts them");
+        }
+        return call;
     }
 
     /** Runs codecs, which run the constructors and accessors of a service's records, under a request's limits. */
@@ -105,7 +111,8 @@ public final class Arguments {
         if (method == null || !method.exposed()) {
             throw new Refusal(Code.NOT_FOUND, "no exposed method is named " + name);
         }
-        if (method.kind() != (request.update() ? ServiceMethod.Kind.UPDATE : ServiceMethod.Kind.READ)) {
+        if (method.kind() != (request.update() ? ServiceMethod.Kind.UPDATE : ServiceMethod.Kind.READ)
+                && !asksForShards(method, request)) {
             throw new Refusal(
                     Code.NOT_FOUND,
                     name + (request.update() ? " is a read: use /v1/read" : " is an update: use /v1/update"));
@@ -116,17 +123,30 @@ public final class Arguments {
         return method;
     }
 
-    /** The clients' {@code load} reads the end of this message, so that is part of the HTTP interface. */
-    private static void refuseIfBulk(ServiceMethod method, @Nullable Object argument, List<Shard> shards) {
-        RowList bulk = method.rowList();
-        if (bulk != null && argument instanceof List<?> rows) {
-            throw new IllegalArgumentException(
-                    method.name() + " takes one shard's rows, so use a client's load, or name a shard, such as "
-                            + shards.getFirst().name() + SHARDS_OF_ROWS
-                            + bulk.shardsOf(rows, shards.size()).stream()
-                                    .map(String::valueOf)
-                                    .collect(Collectors.joining(",", "[", "]")));
-        }
+    /**
+     * The clients' {@code load} reads the end of this refusal, so that is part of the HTTP interface. No service can choose
+     * the text of its code.
+     */
+    private static Refusal namingShards(ServiceMethod method, List<Integer> shards) {
+        return new Refusal(
+                Code.NOT_FOUND,
+                method.service().name() + "." + method.name()
+                        + " is an update: use /v1/update; the shards of its rows are "
+                        + shards.stream().map(String::valueOf).collect(Collectors.joining(",", "[", "]")));
+    }
+
+    /** Empty unless the argument is a list of rows, and the service has shards. */
+    private static List<Integer> shardsOfRows(Invocation call, Limits limits) throws Refusal {
+        RowList bulk = call.method().rowList();
+        Shard shard = call.shard();
+        return bulk != null && shard.service().isSharded() && call.argument() instanceof List<?> rows
+                ? convert(shard, limits, Code.BAD_REQUEST, () -> bulk.shardsOf(rows, shard.count()))
+                : List.of();
+    }
+
+    /** A client asks for the shards of an update's rows by sending it as a read. */
+    private static boolean asksForShards(ServiceMethod method, Request request) {
+        return !request.update() && method.kind() == ServiceMethod.Kind.UPDATE && method.rowList() != null;
     }
 
     private static Shard pick(List<Shard> named, ServiceMethod method, int keyed, int nearGroup) {
@@ -143,8 +163,9 @@ public final class Arguments {
             throw new IllegalArgumentException("the shard key of " + method.name() + " is missing");
         }
         if (!method.hasShardKey() && named.size() > 1) {
-            throw new IllegalArgumentException(
-                    method.name() + " has no shard key, so name a shard, such as " + first.name());
+            throw new IllegalArgumentException(method.name() + " has no shard key, so "
+                    + (method.rowList() == null ? "" : "use a client's load, or ") + "name a shard, such as "
+                    + first.name());
         }
         for (Shard shard : named) {
             if (shard.group() == nearGroup) {

@@ -4,7 +4,6 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
-import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -53,7 +52,6 @@ final class Recall {
         Code code = refusal.code();
         return request.idempotencyKey() != null
                 && (code == Code.NOT_FOUND || code == Code.BAD_REQUEST || code == Code.UNAUTHORIZED)
-                && !Arguments.isOfBulkLoad(refusal)
                 && request.argument().length <= node.limits().get(Limit.VALUE_BYTES)
                 && node.topology().version() >= Version.THIRD;
     }
