@@ -54,7 +54,7 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
         boolean resumes = whole && runs.size() == 1 && !found.getLast().slices().isEmpty();
         Segments segments = resumes && found.getFirst().number() != Segments.FIRST
                 ? Segments.resume(disk, salt, found)
-                : Segments.rewrite(disk, salt, entries.slice(entries.startIndex(), entries.lastIndex()), whole);
+                : Segments.rewrite(disk, salt, entries, whole);
         return new Recovery(vote, entries, segments);
     }
 

@@ -69,6 +69,22 @@ final class Segment implements Closeable {
         return new Segment(disk.open(name(number)), salt, Envelope.BYTES);
     }
 
+    /** It gets its name only once it has all the slices, since the first of them replaces the rest of the log. */
+    static Segment createWith(Disk disk, long number, long salt, List<Slice> slices) throws IOException {
+        long size;
+        try (Segment draft = new Segment(disk.open(DRAFT), salt, Envelope.BYTES)) {
+            draft.file.truncate(0);
+            draft.file.write(0, Envelope.of(MAGIC, number, salt), 0, Envelope.BYTES);
+            for (Slice slice : slices) {
+                draft.append(slice);
+            }
+            size = draft.size;
+        }
+        disk.rename(DRAFT, name(number));
+        disk.syncFolder();
+        return new Segment(disk.open(name(number)), salt, size);
+    }
+
     /**
      * Writes the valid batches again, to go on after them. A sync would not do: when one fails, Linux marks its pages
      * clean, so the last batch may be readable and yet never reach the disk.

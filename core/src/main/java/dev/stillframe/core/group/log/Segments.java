@@ -4,6 +4,7 @@ import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,6 +20,9 @@ final class Segments implements Closeable {
 
     /** Ends the name of a segment of a damaged log. It is kept until the replica has a new checkpoint. */
     private static final String SET_ASIDE = ".damaged";
+
+    /** Each batch is copied whole on its way to the disk. */
+    private static final long REWRITTEN_BATCH_BYTES = 1 << 20;
 
     private final Disk disk;
     private final long salt;
@@ -46,13 +50,18 @@ final class Segments implements Closeable {
     }
 
     /** Writes {@code whole} to a new segment, and only then deletes all the others, or if they hold more, sets them aside. */
-    static Segments rewrite(Disk disk, long salt, Slice whole, boolean lossless) throws IOException {
+    static Segments rewrite(Disk disk, long salt, Entries whole, boolean lossless) throws IOException {
         List<Long> old = Segment.list(disk);
         disk.delete(LogEnd.NAME);
         disk.syncFolder();
         long number = (old.isEmpty() ? FIRST : old.getLast()) + 1;
-        Segments segments = new Segments(disk, salt, Segment.create(disk, number, salt), number);
-        segments.append(whole, Long.MAX_VALUE);
+        List<Slice> slices = new ArrayList<>(List.of(whole.sliceAfter(whole.startIndex(), REWRITTEN_BATCH_BYTES)));
+        while (slices.getLast().lastIndex() < whole.lastIndex()) {
+            slices.add(whole.sliceAfter(slices.getLast().lastIndex(), REWRITTEN_BATCH_BYTES));
+        }
+        Segments segments = new Segments(disk, salt, Segment.createWith(disk, number, salt, slices), number);
+        segments.starts.put(number, whole.startIndex());
+        segments.newest.end(number).write(segments.end);
         for (long each : old) {
             if (lossless) {
                 segments.delete(each);

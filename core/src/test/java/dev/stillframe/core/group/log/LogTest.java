@@ -48,6 +48,25 @@ class LogTest {
     }
 
     @Test
+    void aLongLogIsRewrittenInShortBatches() throws IOException {
+        Log log = open();
+        for (int i = 0; i < 20; i++) {
+            log.append(1, new byte[500_000]);
+            drain(log);
+        }
+        log.append(1, bytes("damaged"));
+        drain(log);
+        log.append(1, bytes("last"));
+        drain(log);
+        flip("damaged");
+
+        assertThat(open().entries().lastIndex()).isEqualTo(20);
+        assertThat(Segment.list(disk)).hasSize(1);
+        assertThat(Segment.read(disk, Segment.list(disk).getFirst()).slices()).allMatch(slice -> slice.size() <= 2);
+        assertThat(open().entries().lastIndex()).isEqualTo(20);
+    }
+
+    @Test
     void formatRefusesToOverwriteALog() {
         assertThatThrownBy(() -> Log.format(disk, 0, 0)).hasMessageContaining("already holds a log");
     }
