@@ -62,7 +62,7 @@ final class CallTree {
             state.refuse(paths.cycle(call));
         } else if (depth > host.mostDepth) {
             state.refuse(paths.tooDeep(call));
-        } else if (charge(call, 1, 0, 0) && hold(call, CALL_BYTES)) {
+        } else if (charge(call, 1, paths.takeSteps(), 0) && hold(call, CALL_BYTES)) {
             unfinishedCalls++;
             return call;
         }

@@ -12,9 +12,13 @@ import java.util.stream.Stream;
 
 /** What follows from the calls that led to a call, in its own chain and in that chain's {@link Trail}. */
 final class Paths {
+    /** So cheap that only large arguments, passed to many calls, come to anything. */
+    private static final int ENCODED_BYTES_PER_STEP = 64;
+
     private final Trail trail;
     private final Limits limits;
     private final boolean hasHops;
+    private long encodedBytes;
 
     Paths(Trail trail, Limits limits) {
         this.trail = trail;
@@ -44,6 +48,13 @@ final class Paths {
         return new Failure(
                 Code.TOO_DEEP,
                 "the path has too many calls (" + limits.describe(Limit.CALL_DEPTH) + "): " + describe(call));
+    }
+
+    /** The steps that encoding recursive calls' arguments has cost since this was last asked. */
+    long takeSteps() {
+        long steps = encodedBytes / ENCODED_BYTES_PER_STEP;
+        encodedBytes = 0;
+        return steps;
     }
 
     String describe(Call call) {
@@ -96,8 +107,10 @@ final class Paths {
     }
 
     private Question hopOf(Call call) {
-        return call.method.recursive()
+        Question hop = call.method.recursive()
                 ? Question.of(call.invocation(), limits)
                 : new Question(call.shard.name(), call.method.name(), new byte[0]);
+        encodedBytes += hop.argument().length;
+        return hop;
     }
 }

@@ -10,7 +10,7 @@ final class Backlog {
     private static final long LEAST_SHARE_BYTES = 4 << 20;
 
     /** The number of jobs bounds these well enough, and large ones must not crowd them out. */
-    private static final long SMALL_BYTES = 4 << 10;
+    static final long SMALL_BYTES = 4 << 10;
 
     private static final long FEW_BYTES = 512 << 10;
 

@@ -85,7 +85,7 @@ final class Cut {
     private long fullAt;
     private long steps;
 
-    /** Of its updates' answers and replies, which it keeps until it is logged. */
+    /** Of its updates' questions, answers and replies, which it keeps until it is logged. */
     private long keptBytes;
 
     private int updates;
@@ -195,6 +195,11 @@ final class Cut {
             shelves = Shelf.all(receipts.state());
         }
         return shelves;
+    }
+
+    /** Counts memory that a job has taken in this cut, and for which room is sought only after it. */
+    void keep(long bytes) {
+        keptBytes += bytes;
     }
 
     /** Counts a run, whether or not it takes effect. */

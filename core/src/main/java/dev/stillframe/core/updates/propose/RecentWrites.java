@@ -20,7 +20,7 @@ final class RecentWrites {
      */
     private record Write(long stamp, long frame, long earlierStamp) {}
 
-    private record Unindexed(Set<byte[]> keys, long stamp, long frame) {}
+    private record Unindexed(List<byte[]> keys, long stamp, long frame) {}
 
     private record Told(long stamp, long timeMicros) {}
 
@@ -33,7 +33,8 @@ final class RecentWrites {
     private int sizeAfterSweep;
 
     void add(Set<byte[]> keys, long stamp, long frame) {
-        unindexed.add(new Unindexed(keys, stamp, frame));
+        // The set would keep the values too.
+        unindexed.add(new Unindexed(List.copyOf(keys), stamp, frame));
     }
 
     void addTime(String shard, long stamp, long timeMicros) {
@@ -46,7 +47,7 @@ final class RecentWrites {
         return last != null && last.stamp() > frame && last.timeMicros() > timeMicros;
     }
 
-    private void index(Set<byte[]> keys, long stamp, long frame) {
+    private void index(List<byte[]> keys, long stamp, long frame) {
         for (byte[] key : keys) {
             writes.merge(
                     key,

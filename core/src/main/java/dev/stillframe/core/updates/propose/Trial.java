@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,11 @@ final class Trial implements Answers {
 
         long answerBytes;
         long heldBytes;
+
+        /** Of its questions and of the ranges that it has read, those that are not in {@link #heldBytes} yet. */
+        long uncountedBytes;
+
+        int countedReads;
 
         @Nullable
         Failure refusal;
@@ -146,7 +152,7 @@ final class Trial implements Answers {
     }
 
     long heldBytes() {
-        return current == null ? 0 : current.heldBytes;
+        return bytesOf(lost.reads().size()) + (current == null ? 0 : current.heldBytes);
     }
 
     long frame() {
@@ -409,7 +415,36 @@ final class Trial implements Answers {
     private void askMissing(Cut cut, Try attempt, Task task) {
         attempt.ids = cut.run().ids();
         rounds.add(node.now());
+        hold(cut, attempt, task);
         missing.forEach(question -> ask(cut, attempt, task, question));
+    }
+
+    /** Seeks room for what it keeps while it waits. The number of jobs bounds the first few kilobytes well enough. */
+    private void hold(Cut cut, Try attempt, Task task) {
+        attempt.uncountedBytes += bytesOf(missing.size() + Math.max(0, reads.size() - attempt.countedReads));
+        attempt.countedReads = Math.max(attempt.countedReads, reads.size());
+        for (Question question : missing) {
+            attempt.uncountedBytes += HeapBytes.of(question.argument().length);
+        }
+        long bytes = attempt.uncountedBytes;
+        if (bytes <= Backlog.SMALL_BYTES) {
+            return;
+        }
+        attempt.uncountedBytes = 0;
+        cut.keep(bytes);
+        cut.afterRun(() -> {
+            if (leading.backlog().hasRoom(attempt.heldBytes, bytes)) {
+                attempt.heldBytes += bytes;
+                leading.backlog().add(bytes);
+            } else {
+                attempt.refusal = new Failure(
+                        Code.OVERLOADED, "the leader has no room for what " + pathOf(task) + " has read and asks");
+            }
+        });
+    }
+
+    private static long bytesOf(int rangesOrQuestions) {
+        return (long) Range.ROW_OVERHEAD_BYTES * rangesOrQuestions;
     }
 
     private void ask(Cut cut, Try attempt, Task task, Question question) {
@@ -423,15 +458,14 @@ final class Trial implements Answers {
         // A reader of release 0.2.0 would not say what the calls read in this shard.
         boolean mustRunHere = method.readsOwnService() && cut.run().regime().version() < Version.THIRD;
         attempt.outstanding.add(question);
-        cut.afterRun(() -> attempt.started.put(
-                question,
-                leading.inquiries()
-                        .ask(
-                                question,
-                                terms,
-                                mustRunHere || mustWatchReads(),
-                                conclusion -> leading.turnstile()
-                                        .pass(() -> answered(attempt, task, question, conclusion)))));
+        Consumer<Conclusion> done =
+                conclusion -> leading.turnstile().pass(() -> answered(attempt, task, question, conclusion));
+        cut.afterRun(() -> {
+            if (attempt.refusal == null) {
+                attempt.started.put(
+                        question, leading.inquiries().ask(question, terms, mustRunHere || mustWatchReads(), done));
+            }
+        });
     }
 
     /**
