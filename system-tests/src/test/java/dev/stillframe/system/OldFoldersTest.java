@@ -1,5 +1,6 @@
 package dev.stillframe.system;
 
+import static dev.stillframe.system.Starts.copyOver;
 import static dev.stillframe.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +12,6 @@ import dev.stillframe.cluster.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -100,13 +100,5 @@ class OldFoldersTest {
 
     private static String put(String value) {
         return "{\"key\": \"a\", \"value\": \"" + value + "\"}";
-    }
-
-    private static void copyOver(Path from, Path to) throws IOException {
-        try (Stream<Path> files = Files.walk(from)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                Files.copy(file, to.resolve(from.relativize(file)), StandardCopyOption.REPLACE_EXISTING);
-            }
-        }
     }
 }

@@ -79,6 +79,11 @@ class OwnDataTest {
             startEmpty(nodes, 3);
             assertThat(Cli.run("status", "--cluster", folder.path()).output())
                     .contains("g0: STUCK", "stillframe bootstrap");
+            assertThat(nodes.admin()
+                            .send(0, nodes.admin().request(0, "/v1/openapi.json"), TestCluster.PATIENCE)
+                            .statusCode())
+                    .as("a node that knows no application yet lists no methods")
+                    .isEqualTo(503);
             assertThat(Cli.run(bootstrap).output()).contains("Started g0, g1");
             nodes.awaitReady(TestCluster.PATIENCE);
             nodes.admin().deploy(Installation.current().application("probe"), 1);
@@ -92,6 +97,9 @@ class OwnDataTest {
             startEmpty(nodes, 2);
             startEmpty(nodes, 3);
             assertThat(Cli.run(bootstrap).complaint()).contains("deployed on g1", "lost its disks");
+            assertThat(Cli.run("force-election", "g1-r0", "--cluster", folder.path())
+                            .complaint())
+                    .contains("has an empty disk");
             assertThat(nodes.admin().status(folder.config().membersOf(1))).allMatch(NodeStatus::isEmpty);
         }
     }
@@ -134,7 +142,7 @@ class OwnDataTest {
     }
 
     private static String startOf(Path node) {
-        return Cli.run("node", node).complaint();
+        return Starts.refusalOf(node);
     }
 
     private void swap(Path one, Path other) throws IOException {

@@ -68,6 +68,11 @@ final class Campaign implements Role {
         }
     }
 
+    /** Its ballot may be from a process that has a successor. It is asked again. */
+    void forget(int replica) {
+        ballots[replica] = null;
+    }
+
     boolean isWon() {
         Quorum quorum = new Quorum(member.voting());
         quorum.add(member.self, member.standing());

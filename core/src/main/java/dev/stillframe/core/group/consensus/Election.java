@@ -3,13 +3,17 @@ package dev.stillframe.core.group.consensus;
 import dev.stillframe.core.group.consensus.Message.Ack;
 import dev.stillframe.core.group.consensus.Message.Append;
 import dev.stillframe.core.group.consensus.Message.Ballot;
+import dev.stillframe.core.group.consensus.Message.FromProcess;
 import dev.stillframe.core.group.consensus.Message.Rejection;
 import dev.stillframe.core.group.consensus.Message.TakeOver;
 import dev.stillframe.core.group.consensus.Message.VoteRequest;
 import dev.stillframe.core.group.log.Vote;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Moves a replica from term to term and from role to role, casts its votes, and passes other messages to its role. */
 final class Election {
+    private static final Logger LOG = LoggerFactory.getLogger(Election.class);
     private static final int MAX_DOUBLINGS = 5;
 
     private final RaftMember member;
@@ -75,6 +79,7 @@ final class Election {
         observeTerm(message.term());
         boolean current = message.term() == member.term();
         switch (message) {
+            case FromProcess wrapped -> receive(from, wrapped);
             case Append append when current -> follow(from, append);
             // A ballot for no campaign: it tells a deposed leader the term, and can be mistaken for nothing else.
             case Append _ -> answer(from, Vote.NOBODY, false);
@@ -102,6 +107,25 @@ final class Election {
                     campaign();
                 }
             }
+        }
+    }
+
+    /** A process that has a successor is not listened to, but told so. It then has to join again, as an old disk does. */
+    private void receive(int from, FromProcess wrapped) {
+        for (int replica = 0; replica < wrapped.joins().size(); replica++) {
+            if (member.joins.note(replica, wrapped.joins().get(replica)) && role instanceof Campaign campaign) {
+                campaign.forget(replica);
+            }
+        }
+        if (member.hasSuccessor()) {
+            LOG.warn("another process has run as this replica since this one started. Stop whichever is not wanted");
+            member.startOver();
+            standBy();
+        }
+        if (wrapped.joined() != null && member.joins.hasSuccessor(from, wrapped.joined())) {
+            answer(from, Vote.NOBODY, false);
+        } else {
+            receive(from, wrapped.message());
         }
     }
 

@@ -2,10 +2,13 @@ package dev.stillframe.core.group.consensus;
 
 import static dev.stillframe.core.group.log.Slice.readNumber;
 
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.log.Slice;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the replicas of a group say to each other. Any message may be lost, late or repeated. */
 sealed interface Message {
@@ -15,6 +18,7 @@ sealed interface Message {
     int VOTE_REQUEST = 3;
     int BALLOT = 4;
     int TAKE_OVER = 5;
+    int FROM_PROCESS = 6;
 
     /** The sender's current term, also in a pre-vote. */
     long term();
@@ -23,6 +27,10 @@ sealed interface Message {
 
     static Message read(Decoder in) {
         int kind = in.u8();
+        return kind == FROM_PROCESS ? FromProcess.read(in) : read(kind, in);
+    }
+
+    private static Message read(int kind, Decoder in) {
         long term = readNumber(in);
         return switch (kind) {
             case APPEND -> Append.read(term, in);
@@ -119,6 +127,46 @@ sealed interface Message {
         @Override
         public void write(Encoder out) {
             out.u8(BALLOT).varint(term).i64(campaign).u8(standing.ordinal()).bool(granted);
+        }
+    }
+
+    /**
+     * From cluster version 3 on, every message goes in one of these.
+     *
+     * @param joined where the sender joined, unless it has not
+     * @param joins its {@link Joins} by replica, or none if the receiver has no need of them
+     */
+    record FromProcess(@Nullable LogPosition joined, List<LogPosition> joins, Message message) implements Message {
+        @Override
+        public long term() {
+            return message.term();
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.u8(FROM_PROCESS).bool(joined != null);
+            if (joined != null) {
+                write(joined, out);
+            }
+            message.write(out.list(joins, FromProcess::write));
+        }
+
+        private static void write(LogPosition position, Encoder out) {
+            out.varint(position.index()).varint(position.term());
+        }
+
+        static FromProcess read(Decoder in) {
+            var read = new FromProcess(
+                    in.bool() ? position(in) : null, in.list(FromProcess::position), Message.read(in.u8(), in));
+            if (read.joins.size() > Topology.MOST_REPLICAS
+                    || read.joins.stream().anyMatch(join -> join.term() > read.term())) {
+                throw new MalformedException("a message names joins that its sender cannot know of");
+            }
+            return read;
+        }
+
+        private static LogPosition position(Decoder in) {
+            return new LogPosition(readNumber(in), readNumber(in));
         }
     }
 

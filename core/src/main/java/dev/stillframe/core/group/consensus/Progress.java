@@ -109,6 +109,9 @@ final class Progress {
             matchIndex = 0;
             joinIndex = standing == Standing.JOINED ? NONE : entries.lastIndex() + 1;
             welcomed = false;
+            if (joinIndex != NONE) {
+                member.expectJoin(replica, joinIndex);
+            }
         }
         if (receipt.standing().compareTo(standing) > 0) {
             standing = receipt.standing();
@@ -203,7 +206,8 @@ final class Progress {
         long welcome = welcomed ? nonce : NONE;
         member.send(
                 replica,
-                new Append(member.term(), round, member.commitIndex, welcome, compacted, patienceMicros, slice));
+                new Append(member.term(), round, member.commitIndex, welcome, compacted, patienceMicros, slice),
+                standing != Standing.JOINED || matchIndex < member.joins.highestIndex());
         sentMicros = member.nowMicros();
     }
 

@@ -80,7 +80,8 @@ public final class Raft {
         Message taken = Message.read(message);
         long committed = member.commitIndex;
         election.receive(replica, taken);
-        return !(taken instanceof Message.Ack
+        Message inner = taken instanceof Message.FromProcess wrapped ? wrapped.message() : taken;
+        return !(inner instanceof Message.Ack
                 && member.commitIndex == committed
                 && election.role() instanceof Leadership leadership
                 && leadership.owesNothingTo(replica));

@@ -1,10 +1,12 @@
 package dev.stillframe.core.group.consensus;
 
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.log.Entries;
 import dev.stillframe.core.group.log.Log;
 import dev.stillframe.core.runtime.host.Host;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,6 +22,7 @@ final class RaftMember {
     final Entries entries;
     final Budget budget;
     final Raft.Events events;
+    final Joins joins;
 
     private final Settings settings;
     private final Host host;
@@ -49,6 +52,7 @@ final class RaftMember {
         this.entries = log.entries();
         this.budget = budget;
         this.events = events;
+        this.joins = new Joins(self);
         this.succession = new Succession(settings.topology(), settings.group());
         this.nonce = drawNonce();
         this.hostMicros = host.monotonicMicros();
@@ -135,14 +139,35 @@ final class RaftMember {
 
     void join() {
         joined = true;
+        joins.join();
         log.setVote(log.vote().withBlank(false));
     }
 
     /** Takes back every acknowledgement, as a start on a damaged disk would. */
     void becomeBlank() {
+        startOver();
+        log.setVote(log.vote().withBlank(true));
+    }
+
+    /** Counts as having just been started. */
+    void startOver() {
         joined = false;
         nonce = drawNonce();
-        log.setVote(log.vote().withBlank(true));
+    }
+
+    boolean hasSuccessor() {
+        return joined && joins.hasSuccessor(self, joins.own());
+    }
+
+    /** As the leader: a replica's process will have joined once this index is committed. */
+    void expectJoin(int replica, long index) {
+        if (tellsOfJoins()) {
+            joins.note(replica, new LogPosition(index, term()));
+        }
+    }
+
+    private boolean tellsOfJoins() {
+        return settings.topology().version() >= Version.THIRD;
     }
 
     /** Positive if a log that ends so is more up to date than this replica's, and zero if it is the same. */
@@ -182,7 +207,15 @@ final class RaftMember {
     }
 
     void send(int replica, Message message) {
-        message.write(out.truncate(0));
+        send(replica, message, !(message instanceof Message.Ack));
+    }
+
+    void send(int replica, Message message, boolean withJoins) {
+        Message sent = tellsOfJoins()
+                ? new Message.FromProcess(
+                        joined ? joins.own() : null, withJoins ? joins.list(replicas()) : List.of(), message)
+                : message;
+        sent.write(out.truncate(0));
         events.send(replica, out);
         if (out.size() > KEPT_BUFFER_BYTES) {
             out = new Encoder();

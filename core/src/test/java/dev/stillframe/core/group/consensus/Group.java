@@ -20,7 +20,8 @@ final class Group {
 
     record Letter(int from, int to, byte[] bytes) {
         Message message() {
-            return Message.read(new Decoder(bytes));
+            Message read = Message.read(new Decoder(bytes));
+            return read instanceof Message.FromProcess wrapped ? wrapped.message() : read;
         }
     }
 

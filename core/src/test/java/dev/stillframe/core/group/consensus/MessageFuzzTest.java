@@ -8,6 +8,7 @@ import dev.stillframe.core.base.wire.MalformedException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MessageFuzzTest {
@@ -22,7 +23,8 @@ class MessageFuzzTest {
             assertThat(in.remaining()).isEqualTo(3);
         }
         assertThat(letters.stream()
-                        .<Class<?>>map(letter -> letter.message().getClass())
+                        .flatMap(letter -> Stream.of(Message.read(new Decoder(letter.bytes())), letter.message()))
+                        .<Class<?>>map(Message::getClass)
                         .distinct())
                 .containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
     }

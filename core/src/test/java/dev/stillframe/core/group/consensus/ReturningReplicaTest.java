@@ -10,6 +10,7 @@ import dev.stillframe.core.group.consensus.Message.TakeOver;
 import dev.stillframe.core.group.consensus.Message.VoteRequest;
 import dev.stillframe.core.group.log.Slice;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,58 @@ class ReturningReplicaTest {
         group.machine(0).start();
         group.runUntil(group::isSettled);
         assertThat(group.leaderIndex()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aProcessThatWakesAfterItsCopyHasJoinedMakesUpNoMajority(int replicas) {
+        Group group = Group.running(replicas);
+        Machine twice = group.machine(replicas - 1);
+        Raft hung = twice.raft;
+        twice.rollBack(twice.backUp());
+        twice.start();
+        group.runUntil(group::isSettled);
+
+        // The first half and the copy commit, and the rest then meet the process that hung.
+        int half = replicas / 2;
+        IntPredicate behind = replica -> replica >= half && replica != twice.index;
+        group.lost = letter -> behind.test(letter.from()) || behind.test(letter.to());
+        group.millisToCommit();
+        twice.kill();
+        twice.raft = hung;
+        group.lost = letter -> letter.from() < half || letter.to() < half;
+        twice.input(_ -> {});
+        group.work(3_000);
+        assertThat(group.leader()).isEmpty();
+
+        group.heal();
+        group.runUntil(group::isSettled);
+        group.millisToCommit();
+    }
+
+    @Test
+    void aLeaderThatHearsOfALaterTermFromOutsideIsElectedAboveIt() {
+        Group group = Group.running(3);
+
+        group.machine(0).input(raft -> raft.hearOfTerm(50));
+        group.runUntil(group::isSettled);
+
+        assertThat(group.raft(group.leaderIndex()).term()).isGreaterThan(50);
+    }
+
+    @Test
+    void aSoleReplicaListensForAsLongAsACallerIsIntroducingItself() {
+        Group group = Group.running(1);
+        group.machine(0).kill();
+        group.machine(0).start();
+
+        for (int step = 0; step < 50; step++) {
+            group.machine(0).input(Raft::expectCaller);
+            group.run(100);
+        }
+
+        assertThat(group.leader()).isEmpty();
+        group.runUntil(group::isSettled);
     }
 
     @Test
