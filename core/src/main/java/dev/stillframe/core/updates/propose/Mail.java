@@ -13,7 +13,7 @@ import dev.stillframe.core.across.message.WaitingQueue;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
-import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Snapshot;
@@ -23,6 +23,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One term's work on messages: it makes the jobs that handle them, fire timers and obey operators, and reports. */
 public final class Mail {
@@ -53,7 +55,8 @@ public final class Mail {
     private boolean timersAreDue;
     private boolean pruning;
     private long firedTick;
-    private boolean soughtStranded;
+    /** The row of deployed versions under which stranded queues were last sought. A move that brings one changes it. */
+    private byte @Nullable [] soughtUnder;
 
     Mail(Leading leading, Leaders leaders, Consumer<Job> starter) {
         this.leading = leading;
@@ -153,20 +156,24 @@ public final class Mail {
 
     /** Starts to fire timers if one is due, and otherwise asks for a turn when one will be. */
     void turn() {
-        if (!soughtStranded) {
-            soughtStranded = true;
-            if (!Homes.of(ledger.tip().state()).resharded().isEmpty()) {
-                starter.accept(new StrandedJob(leading));
-            }
-        }
         if (timersCheckedHeight != ledger.tip().height()) {
             timersCheckedHeight = ledger.tip().height();
             timerDueMicros = TimerJob.firstDueMicros(ledger.tip().state());
+            seekStranded();
         }
         timersAreDue = node.time().hasCome(timerDueMicros);
         if (timersAreDue && !firing) {
             fire();
         }
+    }
+
+    private void seekStranded() {
+        byte[] row = ledger.tip().state().get(Deployment.key());
+        if (!Arrays.equals(row, soughtUnder)
+                && !Deployment.of(row).homes().resharded().isEmpty()) {
+            starter.accept(new StrandedJob(leading));
+        }
+        soughtUnder = row;
     }
 
     /** Once for each block at most, since a timer may stay due for as long as its queue is full. */

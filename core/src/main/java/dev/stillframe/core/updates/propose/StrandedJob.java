@@ -11,12 +11,13 @@ import java.util.List;
 
 /** Sends on the timers that 0.2.0 sent to shards which had been merged away, where they would wait for ever. */
 record StrandedJob(Leading leading) implements Job {
-    private static List<Channel> channels(Rows state, Catalog catalog) {
-        return Channel.all(state).stream()
-                .filter(channel -> MergedQueues.isMergedAway(catalog, state, channel.to())
-                        && channel.backlog(state).count() > 0
-                        && !Move.isPaused(state, channel.from()))
-                .toList();
+    static List<Channel> channels(Rows state, Catalog catalog) {
+        return catalog.homes().resharded().isEmpty()
+                ? List.of()
+                : Channel.all(state).stream()
+                        .filter(channel -> MergedQueues.isMergedAway(catalog, state, channel.to())
+                                && channel.backlog(state).count() > 0)
+                        .toList();
     }
 
     @Override
@@ -31,7 +32,13 @@ record StrandedJob(Leading leading) implements Job {
         if (stranded.isEmpty()) {
             return true;
         }
-        Channel channel = stranded.getFirst();
+        Channel channel = stranded.stream()
+                .filter(each -> !Move.isPaused(state, each.from()))
+                .findFirst()
+                .orElse(null);
+        if (channel == null) {
+            return false;
+        }
         Channel.Backlog backlog = channel.backlog(state);
         Reshard reshard = cut.reshard();
         for (Message message : channel.page(state, backlog.pruned(), backlog.sent())) {

@@ -30,6 +30,9 @@ final class TimerJob implements Job {
     private final Map<String, DueTimers> backlogs = new HashMap<>();
 
     private Homes homes = Homes.NONE;
+    /** Shards whose earlier timers still lie in a {@linkplain StrandedJob stranded} queue. Only a move brings more. */
+    private List<String> stranded = List.of();
+
     private int turns;
 
     TimerJob(Leading leading) {
@@ -55,11 +58,18 @@ final class TimerJob implements Job {
     public boolean attempt(Cut cut) {
         Rows state = cut.run().state();
         cut.whenDiscarded(backlogs::clear);
+        if (!stranded.isEmpty() || !homes.equals(cut.run().catalog().homes())) {
+            stranded = StrandedJob.channels(state, cut.run().catalog()).stream()
+                    .map(Channel::from)
+                    .toList();
+            cut.whenDiscarded(() -> homes = Homes.NONE);
+        }
         if (!homes.equals(cut.run().catalog().homes())) {
             homes = cut.run().catalog().homes();
             backlogs.clear();
         }
         List<String> shards = new ArrayList<>(Timer.activeShards(state));
+        shards.removeAll(stranded);
         backlogs.keySet().retainAll(shards);
         // A block may be full before the last shard has had its turn.
         Collections.rotate(shards, turns++);
