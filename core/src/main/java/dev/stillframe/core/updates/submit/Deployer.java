@@ -223,7 +223,7 @@ public final class Deployer {
             if (version < Version.THIRD && program.usesNewerClasses()) {
                 return new Checked(
                         null,
-                        "it uses MessageDigest, Mac, Normalizer or Currency, which nodes of 0.2.0 cannot load: first run `stillframe upgrade`");
+                        "it uses parts of the JDK, such as MessageDigest, Mac, Normalizer or Currency, which nodes of 0.2.0 cannot load: first run `stillframe upgrade`");
             }
             return new Checked(new Release(program.name(), Release.versionOf(jar), spread), "");
         } catch (InvalidApplication e) {

@@ -1,0 +1,47 @@
+# Bug 10: after a rollback, the older version's write dropped the newer one's field
+
+Found by an earlier tester (a model).
+
+## How it showed
+
+v2 added `credit`, and 500 was stored. After a rollback, one login wrote the row again, and v2 then read 0.
+
+## Cause
+
+An update decoded a row into its own record, and wrote back only the fields that it knew.
+
+## Fix
+
+An update carries the fields that it does not know (`UnknownFields`). They go with a record that is stored or sent as it was read,
+and stay in a row, field or map key whose record is made anew. A list's item that is made anew keeps them only if it is equal to
+one old item, and the list has only gained, only lost or only reordered items.
+
+Everything else used to be guessed from the values, which was wrong (bugs 143 to 146). Now `HiddenValues` counts the hidden values
+that an update takes from rows and from its message, and those that it leaves. If one that a rollback hid is gone, and the update
+has made any record of that type or of a sibling subtype, it is refused.
+
+What is left:
+
+- A hidden value goes with its row when the old version deletes that and makes no record of the type. If it builds one from the
+  row's plain values in a later update, or builds another type, nothing can tell that from a delete and an unrelated insert.
+  Refusing every such delete would stop outboxes, sessions and carts during a rollback.
+- A record that is made anew in an old one's place is taken for the same record.
+- Until `stillframe upgrade` the fields are dropped as before, since replicas of 0.2.0 must reproduce each block.
+- By reading: a group that never ran the newer version, because its deployment was cut short, has no list of the hidden fields. If
+  a shard moves there, it carries them but refuses nothing.
+
+## Test
+
+`EvolvingTypesTest.aFieldOutlivesARollbackAndAnUpdate` and `andATimerAndAMessageThatTheOldVersionHandles` were seen to fail with
+the carrying planted out. All seven cases of `HiddenFieldsTest` were seen to fail with the guesses. The random seeds' wallets
+changed a list's item in every login, and relied on the guess. They now do so in every third, which may be refused but must lose
+nothing.
+
+## Scripts
+
+`rollback-drops-field` passes, with the credit kept.
+
+## Cost
+
+After a rollback, an update that changes or replaces a list's item, changes a subtype, or trades one row for another of its type
+is a `service_error` if a hidden value would go. That lasts until the newer version or a new jar is deployed.

@@ -1,0 +1,33 @@
+# Bug 11: a row written during a stricter deployment could never be read
+
+Found by an earlier tester (a model).
+
+## How it showed
+
+A row was acknowledged 0.15 s into the deployment of a stricter constructor. The new version could not read it.
+
+## Cause
+
+The check read a snapshot, while the old code went on writing.
+
+## Fix
+
+A fence goes up before the snapshot is taken (`DataCheck`, `Fences`). Behind it the leader tries each update's rows and messages
+with the new version too, and refuses the unreadable ones as `unavailable`. It is a row, so a new leader keeps it. If it has
+lapsed or a shard has moved by the activation, the check is made again.
+
+It now stands under cluster version 2 as well. Only while a node of 0.2.0 leads a group can a row still get in there.
+
+## Test
+
+`EvolvingTypesTest.notEvenANewLeaderAcceptsWhatAStricterDeploymentCouldNotRead`, and
+`StaleVerdictTest.aGroupThatWaitsForAnotherStoresNothingThatTheNewVersionCannotRead` under both cluster versions. All were seen to
+fail with the fence's refusal edited out.
+
+## Scripts
+
+`rollout-row` passes: no row escaped.
+
+## Cost
+
+Such updates are refused during a deployment even if that then fails, and for 65 s if it is cut short.
