@@ -2,6 +2,7 @@ package dev.stillframe.server;
 
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
+import dev.stillframe.server.logging.LineLoggerProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.slf4j.Logger;
@@ -21,19 +22,27 @@ final class Halt {
         try {
             LOG.error("stopping: {}{}", disk ? "the disk failed: " : "", ClusterException.reason(failure), failure);
         } finally {
-            Runtime.getRuntime().halt(disk ? IO_ERROR : SOFTWARE_ERROR);
+            with(disk ? IO_ERROR : SOFTWARE_ERROR);
         }
     }
 
     static void replacedBy(Member successor) {
         LOG.error(
                 "stopping for good: this machine was replaced, and {} is now on {}", successor.id(), successor.host());
-        Runtime.getRuntime().halt(REPLACED);
+        with(REPLACED);
     }
 
     static void removed() {
         LOG.info("stopping for good: this node was removed from the cluster");
-        Runtime.getRuntime().halt(REPLACED);
+        with(REPLACED);
+    }
+
+    static void with(int status) {
+        try {
+            LineLoggerProvider.flush();
+        } finally {
+            Runtime.getRuntime().halt(status);
+        }
     }
 
     static void onFailure(Runnable work) {

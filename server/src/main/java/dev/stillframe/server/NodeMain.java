@@ -3,6 +3,7 @@ package dev.stillframe.server;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.server.logging.LineLoggerProvider;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -44,6 +45,7 @@ public final class NodeMain {
                 Restart.now(); // On this thread, which no launcher has tied to one core.
             }
         } catch (CompletionException e) {
+            LineLoggerProvider.flush();
             throw ClusterException.of(folder.member().id() + " cannot start", e);
         }
     }
@@ -57,7 +59,7 @@ public final class NodeMain {
                 LOG.warn("cannot read standard input", e);
             }
             LOG.info("stopping: standard input has closed");
-            Runtime.getRuntime().halt(0);
+            Halt.with(0);
         });
     }
 
@@ -71,6 +73,6 @@ public final class NodeMain {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
-        Runtime.getRuntime().halt(0); // Otherwise the status would be that of death by the signal.
+        Halt.with(0); // Otherwise the status would be that of death by the signal.
     }
 }

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.stillframe.cluster.Linux;
+import dev.stillframe.server.logging.LineLoggerProvider;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -38,6 +39,7 @@ final class Restart {
     /** Never returns. Where the system cannot do it, the process ends, for a supervisor to start again. */
     static void now() {
         try {
+            LineLoggerProvider.flush();
             if (Linux.isHere()) {
                 exec(Files.readAllBytes(Path.of("/proc/self/cmdline")));
             }
@@ -45,7 +47,7 @@ final class Restart {
             LOG.warn("cannot restart in place", e);
         } finally {
             LOG.error("stopping, to be started again");
-            Runtime.getRuntime().halt(TRY_AGAIN);
+            Halt.with(TRY_AGAIN);
         }
     }
 
