@@ -42,7 +42,7 @@ public final class Links {
     private final Handshake.Identity identity;
     private final Transport transport;
     private final Tls tls;
-    private final Executor resolver;
+    private final Addresses addresses;
     private final Inbox inbox;
     private final long maxBacklogBytes;
     private final long maxStrangers = Math.clamp(mostDescriptors() / 8, 1, MAX_STRANGERS);
@@ -72,7 +72,7 @@ public final class Links {
         this.identity = new Handshake.Identity(membership::topology, self, secrets, new SecureRandom());
         this.transport = transport;
         this.tls = tls;
-        this.resolver = resolver;
+        this.addresses = new Addresses(resolver, transport.loop());
         this.inbox = inbox;
         this.maxBacklogBytes = Math.max(heapBytes / 8, 32 << 20);
         this.arrivals = new Arrivals(heapBytes);
@@ -170,6 +170,10 @@ public final class Links {
         for (Peer peer : peers) {
             peer.sweep();
         }
+        // Followers say nothing to each other until there is an election, which must not depend on a name server.
+        IntStream.range(0, peers.length)
+                .filter(node -> membership.topology().hasNode(node) && identity.isSibling(node))
+                .forEach(node -> addresses.prepare(membership.member(node)));
     }
 
     public Map<String, Long> gauges() {
@@ -213,10 +217,7 @@ public final class Links {
 
     private void resolve(int node) {
         Member member = membership.member(node);
-        resolver.execute(() -> {
-            var address = new InetSocketAddress(member.host(), member.linkPort());
-            transport.loop().execute(() -> dial(member, address));
-        });
+        addresses.find(member, address -> dial(member, address));
     }
 
     private void dial(Member member, InetSocketAddress address) {

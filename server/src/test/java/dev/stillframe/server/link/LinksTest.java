@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -61,6 +62,25 @@ class LinksTest {
         until(() -> a.batches.size() == 1);
 
         assertThat(b.batches).containsExactly(new byte[] {1}, new byte[] {2});
+    }
+
+    @Test
+    void aSiblingIsDialledAtItsLastAddressWhileLookUpsHang() {
+        var answering = new AtomicBoolean(true);
+        Executor resolver = lookUp -> {
+            if (answering.get()) {
+                lookUp.run();
+            }
+        };
+        Links links = linksOf(config, 0, resolver, a);
+        links.sweep();
+        answering.set(false);
+        b.listen();
+
+        links.send(1, new byte[] {7}, 1);
+        until(() -> !b.batches.isEmpty());
+
+        assertThat(b.batches).containsExactly(new byte[] {7});
     }
 
     @Test
