@@ -26,6 +26,7 @@ import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
 import dev.stillframe.server.routes.Access;
 import dev.stillframe.server.routes.AdminRoutes;
+import dev.stillframe.server.routes.Health;
 import dev.stillframe.server.routes.ReplicaGuard;
 import dev.stillframe.server.routes.Reports;
 import dev.stillframe.server.routes.Routes;
@@ -72,6 +73,7 @@ final class NodeLoop {
     private final Lanes lanes;
     private final Stalls stalls = new Stalls(this::restart);
     private final ServiceRunner service = new ServiceRunner(loop, stalls, standby, this::isAtEase);
+    private final Health health = new Health(System::nanoTime);
     private final HeapTarget heap;
     private final boolean storeBorrows;
     private final Runnable chores;
@@ -118,7 +120,8 @@ final class NodeLoop {
                 membership::config, self.id(), folder.data(), guard, this::gauges, this::calls, aside, loop);
         var admin = new AdminRoutes(
                 guard, replica.hasGroup(), reports, links::announce, options.allowFaults() ? this::inject : null);
-        var shared = new Shared(config.limits(), replica::likelyCatalog, access, loop, guard, reports, admin);
+        health.beat();
+        var shared = new Shared(config.limits(), replica::likelyCatalog, access, loop, guard, reports, admin, health);
         httpBudget = new HttpBudget(
                 HttpBudget.connectionsWithin(heapBytes, Machine.descriptorsForClients()),
                 replica.memory().httpBytes());
@@ -299,6 +302,7 @@ final class NodeLoop {
     private void sweepIfDue() {
         if (System.nanoTime() - sweptNanos >= SWEEP_NANOS) {
             sweptNanos = System.nanoTime();
+            health.beat();
             links.sweep();
             stalls.check(sweptNanos);
             lendToStore();

@@ -27,6 +27,7 @@ public final class Routes implements Function<HttpRequest, Route> {
     private final Reports reports;
     private final AdminRoutes admin;
     private final ReplicaGuard replica;
+    private final Health health;
 
     public Routes(Shared shared, HttpLane lane) {
         this.crossing = new Crossing(lane, shared.replicaThread);
@@ -35,6 +36,7 @@ public final class Routes implements Function<HttpRequest, Route> {
         this.reports = shared.reports;
         this.admin = shared.admin;
         this.replica = shared.replica;
+        this.health = shared.health;
     }
 
     @Override
@@ -50,7 +52,7 @@ public final class Routes implements Function<HttpRequest, Route> {
             return post(head, update ? call.withSideBySide(UPDATES_SIDE_BY_SIDE) : call);
         }
         if (path.equals("/v1/health")) {
-            return get(head, (_, done) -> done.accept(Reply.OK));
+            return get(head, (_, done) -> done.accept(health.reply()));
         }
         return crossing.onReplica(report(path, head));
     }

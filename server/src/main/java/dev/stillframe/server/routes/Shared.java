@@ -15,6 +15,7 @@ public final class Shared {
     final ReplicaGuard replica;
     final Reports reports;
     final AdminRoutes admin;
+    final Health health;
     final FailureLog failures = new FailureLog(LoggerFactory.getLogger("call"), System::nanoTime);
 
     public Shared(
@@ -24,7 +25,8 @@ public final class Shared {
             Executor replicaThread,
             ReplicaGuard replica,
             Reports reports,
-            AdminRoutes admin) {
+            AdminRoutes admin,
+            Health health) {
         this.limits = limits;
         this.likelyCatalog = likelyCatalog;
         this.access = access;
@@ -32,5 +34,6 @@ public final class Shared {
         this.replica = replica;
         this.reports = reports;
         this.admin = admin;
+        this.health = health;
     }
 }
