@@ -21,6 +21,9 @@ import picocli.CommandLine.Parameters;
 final class LogCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    /** A node answers with nothing while it loads the code that ran the next block. */
+    private static final int MOST_EMPTY_ANSWERS = 300;
+
     @Parameters(paramLabel = "GROUP", description = "Such as g0.")
     String group = "";
 
@@ -41,6 +44,7 @@ final class LogCommand implements Callable<Integer> {
         List<Member> replicas = folder.config().membersOf(folder.config().group(group));
         try (var admin = new AdminClient(folder)) {
             NodeStatus source = furthest(admin, replicas);
+            int emptyAnswers = 0;
             while ((follow || next <= source.height()) && !System.out.checkError()) {
                 List<String> lines;
                 try {
@@ -55,10 +59,12 @@ final class LogCommand implements Callable<Integer> {
                 }
                 if (!lines.isEmpty()) {
                     print(lines);
-                } else if (follow) {
+                    emptyAnswers = 0;
+                } else if (follow || ++emptyAnswers <= MOST_EMPTY_ANSWERS) {
                     Thread.sleep(POLL_INTERVAL);
                 } else {
-                    break;
+                    throw new ClusterException(source.member().id() + " has committed up to height " + source.height()
+                            + ", but shows no block from height " + next + " on. `stillframe status` may say why");
                 }
             }
         }
