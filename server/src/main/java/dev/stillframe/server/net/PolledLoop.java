@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * {@code ManualIoEventLoop} keeps its first owner for good, so its sockets would be lost with a thread that is stuck.
  */
 public final class PolledLoop extends AbstractScheduledEventExecutor implements IoEventLoop {
+    /** Tasks can come faster than they are run, and its owner has other work, such as consensus. */
+    private static final long LONGEST_RUN_NANOS = 10_000_000;
+
+    private static final int TASKS_PER_LOOK = 16;
+
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Wait wait = new Wait();
     private final Promise<@Nullable Void> closed = newPromise();
@@ -53,12 +58,15 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
         wait.beganNanos = waitNanos > 0 ? System.nanoTime() : 0;
         sockets.run(wait);
         fetchFromScheduledTaskQueue(tasks);
-        boolean tasked = false;
+        long endNanos = System.nanoTime() + LONGEST_RUN_NANOS;
+        int count = 0;
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-            tasked = true;
             safeExecute(task);
+            if (++count % TASKS_PER_LOOK == 0 && System.nanoTime() - endNanos > 0) {
+                break;
+            }
         }
-        return tasked;
+        return count > 0;
     }
 
     /** Sleeps through any events. */
@@ -157,7 +165,9 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
     public void shutdown() {
         if (!closed.isDone()) {
             sockets.prepareToDestroy();
-            runNow();
+            do {
+                runNow();
+            } while (!tasks.isEmpty());
             cancelScheduledTasks();
             sockets.destroy();
             closed.setSuccess(null);

@@ -27,9 +27,17 @@ final class Aside {
         this.loop = loop;
     }
 
-    void reply(Work work, Consumer<Reply> done) {
+    /** Refuses if there is no room. Ask this before gathering anything for a report. */
+    boolean admits(Consumer<Reply> done) {
         if (pending >= MAX_PENDING) {
             done.accept(Reply.failure(Code.OVERLOADED, MAX_PENDING + " reports are already being made"));
+            return false;
+        }
+        return true;
+    }
+
+    void reply(Work work, Consumer<Reply> done) {
+        if (!admits(done)) {
             return;
         }
         pending++;

@@ -51,10 +51,16 @@ public final class Reports {
     }
 
     void status(Consumer<Reply> done) {
+        if (!aside.admits(done)) {
+            return;
+        }
         read(reading -> aside.reply(() -> StatusJson.render(reading, ProcessUsage.measure(data)), done));
     }
 
     void metrics(ClientKey caller, Consumer<Reply> done) {
+        if (!aside.admits(done)) {
+            return;
+        }
         replica.run(it -> {
             Predicate<String> shown = Access.namesOpenTo(caller, it.catalog());
             read(reading -> aside.reply(() -> PrometheusText.render(reading, shown, ProcessUsage.measure(data)), done));
