@@ -49,6 +49,11 @@ final class JobQueue {
         }
     }
 
+    /** How many jobs the present cut has been offered to. */
+    int attempted() {
+        return over.size() + waiting.size() + movedOn.size();
+    }
+
     /** Ends a cut's attempts, and returns for how many jobs it had no room. */
     int settle(Cut cut) {
         int leftOver = unattempted.size();

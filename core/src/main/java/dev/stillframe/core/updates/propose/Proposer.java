@@ -53,6 +53,9 @@ public final class Proposer {
     /** When its last block had no room for this many, a saturated leader refuses updates, which would only grow late. */
     private static final int MOST_LEFT_OVER = 1_000;
 
+    /** So it does when they would fill this many blocks like the last. Costly ones do that long before they are so many. */
+    private static final int MOST_BLOCKS_BEHIND = 32;
+
     private static final long OVERRUN_MICROS = 300_000;
 
     /** Blocks that may await their certificates. Beyond that, updates gather into a larger one. */
@@ -87,7 +90,7 @@ public final class Proposer {
     /** What the next block may forget of each channel. */
     private Map<Channel, Long> prunes = new LinkedHashMap<>();
 
-    /** Since when each block has had no room for {@link #MOST_LEFT_OVER} updates, or 0. */
+    /** Since when each block has left too many updates over, or 0. */
     private long overrunSince;
 
     private boolean leftOver;
@@ -464,9 +467,11 @@ public final class Proposer {
 
     private void conclude(Cut cut, Map<Channel, Long> pruned) {
         chores.settle(cut);
+        int attempted = updates.attempted();
         int unattempted = updates.settle(cut);
         leftOver = unattempted > 0;
-        boolean overrun = unattempted >= MOST_LEFT_OVER;
+        boolean overrun =
+                unattempted >= MOST_LEFT_OVER || (attempted > 0 && unattempted > attempted * MOST_BLOCKS_BEHIND);
         overrunSince = !overrun ? 0 : overrunSince != 0 ? overrunSince : node.now();
         Runnable pruneLater = () -> pruned.forEach((channel, upTo) -> prunes.merge(channel, upTo, Math::max));
         if (cut.product() == null) {

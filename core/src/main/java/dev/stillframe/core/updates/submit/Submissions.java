@@ -12,6 +12,7 @@ import dev.stillframe.core.runtime.link.Route;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Identity;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ public final class Submissions {
 
     private static final long RESEND_MICROS = 100_000;
     private static final long REVIEW_MICROS_EACH = 2;
+    private static final long STALL_MICROS = 500_000;
     private static final long PROBE_MICROS = 25_000;
     private static final long SHUN_MICROS = 200_000;
 
@@ -70,6 +72,9 @@ public final class Submissions {
         }
     }
 
+    /** The calls of one read that wait for one group's next block. */
+    private record Round(int group, long deadlineAt) {}
+
     private final Node node;
     private final Tokens tokens;
     private final Leaders leaders;
@@ -79,10 +84,17 @@ public final class Submissions {
     private final List<Submission> unsent = new ArrayList<>();
     private final List<Submission> urgent = new ArrayList<>();
 
+    /** The barriers that have not been sent yet, so that any block which passes one is later than whoever joins it. */
+    private final Map<Round, List<Consumer<@Nullable Failure>>> unsentRounds = new HashMap<>();
+
     private final ReadingMethods reading = new ReadingMethods();
 
     private final int[] counts;
     private final long[] settledAt;
+
+    /** By group, since when some command has been open. */
+    private final long[] openSince;
+
     private final long[] shunnedUntil;
     private final long[] probeAt;
 
@@ -107,6 +119,7 @@ public final class Submissions {
         this.nextNumber = node.host().random().nextLong();
         this.counts = new int[node.settings().groupRoom()];
         this.settledAt = new long[counts.length];
+        this.openSince = new long[counts.length];
         this.shunnedUntil = new long[node.settings().nodeRoom()];
         this.probeAt = new long[node.settings().groupRoom()];
     }
@@ -122,7 +135,7 @@ public final class Submissions {
         hold(command.bytes());
         var submission = new Submission(nextNumber++, group, command, after, deadlineAt, done);
         open.put(submission.number, submission);
-        counts[group]++;
+        countIn(group);
         if (reading.includes(command)) {
             // If it comes before the last block is sealed, its reads can take that block's frame.
             urgent.add(submission);
@@ -135,6 +148,17 @@ public final class Submissions {
 
     public int count() {
         return open.size();
+    }
+
+    private void countIn(int group) {
+        if (counts[group]++ == 0) {
+            openSince[group] = node.now();
+        }
+    }
+
+    /** Whether a group has had commands to settle for longer than a change of leader takes, and has settled none. */
+    public boolean isStalled(int group) {
+        return counts[group] > 0 && node.now() - Math.max(openSince[group], settledAt[group]) >= STALL_MICROS;
     }
 
     public long count(int group) {
@@ -178,7 +202,7 @@ public final class Submissions {
         open.remove(number);
         open.put(next.number, next);
         counts[old.group]--;
-        counts[group]++;
+        countIn(group);
         adrift = true;
     }
 
@@ -194,13 +218,16 @@ public final class Submissions {
 
     /** Has a group commit a block, and gives null or why it did not. */
     public void barrier(int group, long deadlineAt, Consumer<@Nullable Failure> done) {
-        submit(
-                group,
-                new Command.Barrier(),
-                0,
-                deadlineAt,
-                (response, _) -> done.accept(
-                        response instanceof Failure failure ? new Failure(Code.UNAVAILABLE, failure.message()) : null));
+        List<Consumer<@Nullable Failure>> waiting =
+                unsentRounds.computeIfAbsent(new Round(group, deadlineAt), _ -> new ArrayList<>());
+        waiting.add(done);
+        if (waiting.size() == 1) {
+            submit(group, new Command.Barrier(), 0, deadlineAt, (response, _) -> {
+                Failure failed =
+                        response instanceof Failure failure ? new Failure(Code.UNAVAILABLE, failure.message()) : null;
+                waiting.forEach(each -> each.accept(failed));
+            });
+        }
     }
 
     /** A command sent to a dead leader would stay in doubt until the next is elected, so none is for a while. */
@@ -250,6 +277,9 @@ public final class Submissions {
     }
 
     private void review(Submission submission) {
+        if (submission.command instanceof Command.Barrier) {
+            unsentRounds.remove(new Round(submission.group, submission.deadlineAt));
+        }
         if (submission.deadlineAt <= node.now() || !node.topology().hasGroup(submission.group)) {
             end(submission.number, timedOut(submission), 0);
             return;

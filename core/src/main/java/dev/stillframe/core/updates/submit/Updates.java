@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.submit;
 
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -179,6 +180,13 @@ public final class Updates {
         int bytes = request.argument().length;
         refuseIf((bytes > SMALL_ARGUMENT_BYTES && !hasRoom(group, HeapBytes.of(bytes)))
                 || (submissions.count() >= mostOpen && submissions.count(group) >= mostOpen / 2));
+        // Each update that waits holds a connection, of which a node has no more than it has room for updates.
+        long share = mostOpen / 2 / node.topology().groupNumbers().size();
+        if (submissions.count(group) >= share && submissions.isStalled(group)) {
+            throw new Refusal(
+                    Code.OVERLOADED,
+                    share + " updates already wait here for " + Topology.groupName(group) + ", which does not reply");
+        }
     }
 
     private boolean isCurrent(Open update, Catalog code) {
