@@ -1,0 +1,31 @@
+# Bug 64: A failure to decode refused a read, but could be caught in an update
+
+Found by the tester of stress and limits (a model).
+
+## How it showed
+
+While two groups ran different versions, an argument that the callee's constructor refused gave a read `service_error`. In
+an update the same `catch` ran, and the update succeeded.
+
+## Cause
+
+The platform's refusal had the code `service_error`, and `Trial` took any failure with that code for one that the callee had
+thrown.
+
+## Fix
+
+A `Conclusion` says whether it is a refusal, whatever its code. An answer that the caller's version cannot decode now
+refuses the whole request too, where its constructor's exception could be caught. For an update that begins at cluster
+version 3, since 0.2.0 must reproduce its blocks until then.
+
+## Test
+
+`HalfDeployedTest.oneThatCannotBeDecodedRefusesAReadAndAnUpdateAlike`. Both cases were seen to fail without the fix.
+
+## Scripts
+
+`decoding-failure-differs` passes, with `service_error` for both. In its control both catch what the method threw.
+
+## Cost
+
+None. A refusal already travelled in another form than a conclusion.

@@ -1,0 +1,32 @@
+# Bug 89: A queue stood still for ever behind one message
+
+The handler with many calls was found by the tester of writing and changing an application (a model).
+
+## How it showed
+
+A handler that made 3,000 calls one after another neither ran nor failed, and the message behind it waited too.
+
+## Cause
+
+Each such call takes a block, so the handler ran out of its 5 s. That is a passing failure, and each retry began from
+nothing.
+
+## Fix
+
+`Rounds` counts a try's rounds of calls, and notes whether any took over a tenth of the time. A handler that runs out of
+time three times running, over 1,000 rounds at least and with none held up, fails as `over_budget`, with advice to use
+`askEach`. An outage or a slow group holds a round up, and so fails no message.
+
+## Test
+
+`LongHandlersTest`. `oneThatCanNeverFinishFailsAndLetsTheNextRun` was seen to fail without the fix. The other case keeps a
+long handler waiting through an outage.
+
+## Scripts
+
+`handler-never-ends` passes: the callback hears of the failure, and the next message runs. Its control passes.
+
+## Cost
+
+Such a handler still holds its queue for 15 s or more. One that would fit on an idle cluster can fail if every block is slow
+for many tries on end.

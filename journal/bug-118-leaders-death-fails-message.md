@@ -1,0 +1,29 @@
+# Bug 118: A leader's death failed an innocent message
+
+Suspected from reading the code (by a model).
+
+## How it showed
+
+It was not shown for a message on real processes. Its twin for a client's update was, by `leader-dies-over-budget`: a call
+that had run for 150 ms when its node died was `over_budget` for a minute. For a message that is a lasting failure.
+
+## Cause
+
+`Quarantine` took one node's death for proof against the call that it was running.
+
+## Fix
+
+After one death the call waits 2 s and runs again. Only a call under which a second node dies within the minute is refused,
+so that one call cannot end every leader. A message that meets that is not lost: its callback hears of it, or it is kept.
+
+## Test
+
+`SuspectedUpdatesTest.soDoesAMessage`, which was seen to fail with one death taken as proof.
+
+## Scripts
+
+It has none. `leader-dies-over-budget` passes.
+
+## Cost
+
+A call that really ends nodes now ends two before it is refused.
