@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Processor {
     private long workMicros;
     private long waitMicros;
+    private long jobMicros;
     private long usedMicros;
     private Function<Request, StepCost> steps = _ -> StepCost.FREE;
     private int cores;
@@ -26,6 +27,15 @@ public final class Processor {
     public void slowTo(long turnWorkMicros, long turnWaitMicros) {
         workMicros = turnWorkMicros;
         waitMicros = turnWaitMicros;
+    }
+
+    /** From now on each job of a worker that uses no disk takes this much longer. */
+    public void slowJobsBy(long micros) {
+        jobMicros = micros;
+    }
+
+    long jobMicros() {
+        return jobMicros;
     }
 
     /** From now on this is asked about each step that a lane takes, unless all work is priced. */

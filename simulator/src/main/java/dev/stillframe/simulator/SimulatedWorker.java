@@ -43,7 +43,8 @@ final class SimulatedWorker implements Worker {
     }
 
     private void beginNext() {
-        process.after(random.nextLong(mostMicros + (usesDisk ? machine.drive().slownessMicros() : 0)), this::finish);
+        long micros = random.nextLong(mostMicros + (usesDisk ? machine.drive().slownessMicros() : 0));
+        process.after(micros + (usesDisk ? 0 : machine.processor().jobMicros()), this::finish);
     }
 
     private void finish() {

@@ -331,6 +331,7 @@ final class Applier {
     private void countMemory() {
         long stateBytes = ledger.newestState().bytes();
         node.memory().stateTakes(stateBytes + receipts().bytes());
+        node.memory().recentTakes(ledger.retainedBytes() + loggedBytes + history.bytes());
         node.memory()
                 .holds(
                         Memory.Holder.CHECKPOINT,

@@ -27,6 +27,11 @@ class CarriedValuesTest {
                 @Exposed public static int gather(Update cx, int times) {
                     return cx.askEach(Back::text, Collections.nCopies(times, 100_000)).get().size();
                 }
+                @Exposed public static int collect(Update cx, int times) {
+                    List<Integer> lengths = new ArrayList<>();
+                    for (int i = 0; i < times; i++) { lengths.add(100_000 + i); }
+                    return cx.askEach(Back::text, lengths).get().size();
+                }
                 @Exposed public static String talk(Update cx, int length) { return "x".repeat(length); }
             }
             @Service(name = "back") class Back {
@@ -61,6 +66,32 @@ class CarriedValuesTest {
                 .hasSizeBetween(1, 7)
                 .allMatch(reply -> reply.message().contains("no memory for so long a reply"));
         assertThat(stage.update(leader.node(), "front.talk", 2_000_000).code()).isEqualTo("ok");
+    }
+
+    @Test
+    void whatTheLogAndTheSnapshotsStillHoldOfEarlierRepliesCounts() {
+        List<String> codes = Stream.generate(() ->
+                        stage.update(leader.node(), "front.talk", 2_000_000).code())
+                .limit(10)
+                .toList();
+
+        assertThat(codes).startsWith("ok").contains("overloaded");
+        assertThat(leader.replica().status().gauges().get("state_bytes")).isLessThan(20L << 20);
+    }
+
+    @Test
+    void answersThatArriveWhileACutRunsAreBoundedToo() {
+        leader.processor().slowJobsBy(100_000);
+        // A cut begins as soon as the one that started the reads has ended, and their answers come meanwhile.
+        List<Stage.Reply> replies = start(60, "front.collect", 20);
+        long most = 0;
+        for (int i = 0; i < 30; i++) {
+            stage.runFor(20);
+            most = Math.max(most, HeldArrays.bytesOf(leader));
+        }
+
+        assertThat(most).isBetween(2L << 20, 24L << 20);
+        assertThat(replies).map(reply -> stage.await(reply).code()).contains("overloaded");
     }
 
     @Test

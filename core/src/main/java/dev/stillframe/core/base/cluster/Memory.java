@@ -72,6 +72,7 @@ public final class Memory {
     private long heldBytes;
     private long roomBytes;
     private long stateBytes;
+    private long recentBytes;
     private long codeBytes;
 
     public Memory(Settings settings) {
@@ -105,6 +106,11 @@ public final class Memory {
         roomBytes = besideStateBytes - bytes;
     }
 
+    /** What the snapshots, the log and the history take of their standing shares. */
+    public void recentTakes(long bytes) {
+        recentBytes = bytes;
+    }
+
     /** The applications that are loaded come before calls, as the state does. */
     public void codeTakes(long bytes) {
         codeBytes = bytes;
@@ -126,10 +132,10 @@ public final class Memory {
         return heldBytes + moreBytes <= largeBytes();
     }
 
-    /** The largest jar or reply that can go through a block now. That takes a moment, for which it borrows the standing shares. */
+    /** The largest jar or reply that can go through a block now. That takes a moment, for which it borrows what is unused of the standing shares. */
     public long mostCarriedBytes() {
         long carriedBytes = held[Holder.OUTGOING.ordinal()] / COPIES_OUTGOING * COPIES_IN_A_BLOCK;
-        long spareBytes = heapBytes - stateBytes - codeBytes - pinnedBytes() - carriedBytes;
+        long spareBytes = heapBytes - stateBytes - recentBytes - codeBytes - pinnedBytes() - carriedBytes;
         return Math.max(SMALL_CALL_BYTES, spareBytes / COPIES_IN_A_BLOCK);
     }
 

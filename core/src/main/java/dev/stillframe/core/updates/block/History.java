@@ -64,6 +64,10 @@ public final class History {
         lastUpdateHeight = baseHeight;
     }
 
+    public long bytes() {
+        return bytes;
+    }
+
     /** A height after which no block has held an update. */
     public long lastUpdateHeight() {
         return lastUpdateHeight;

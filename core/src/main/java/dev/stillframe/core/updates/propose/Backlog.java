@@ -17,6 +17,9 @@ final class Backlog {
     private final long shareBytes;
     private final Memory memory;
     private long bytes;
+    /** Of the answers that wait at the turnstile, which no job has counted yet. */
+    private long arrivingBytes;
+
     private boolean closed;
 
     /** The largest jar or reply that the next block may take. The service worker reads it. */
@@ -36,6 +39,15 @@ final class Backlog {
         return jobBytes + moreBytes <= SMALL_BYTES
                 || (othersBytes < shareBytes
                         && (memory.hasRoom(moreBytes) || (othersBytes < FEW_BYTES && !memory.isPinnedFull())));
+    }
+
+    /** Whether more of a job's answers may wait at the turnstile, beside those of its own that do. */
+    boolean mayArrive(long ownBytes, long moreBytes) {
+        return ownBytes + moreBytes <= SMALL_BYTES || arrivingBytes - ownBytes < shareBytes;
+    }
+
+    void addArriving(long moreBytes) {
+        arrivingBytes += moreBytes;
     }
 
     void add(long moreBytes) {

@@ -85,6 +85,9 @@ final class Trial implements Answers {
 
         int countedReads;
 
+        /** Of its answers that wait at the turnstile. It belongs to the replica's thread. */
+        long arrivingBytes;
+
         @Nullable
         Failure refusal;
 
@@ -458,8 +461,7 @@ final class Trial implements Answers {
         // A reader of release 0.2.0 would not say what the calls read in this shard.
         boolean mustRunHere = method.readsOwnService() && cut.run().regime().version() < Version.THIRD;
         attempt.outstanding.add(question);
-        Consumer<Conclusion> done =
-                conclusion -> leading.turnstile().pass(() -> answered(attempt, task, question, conclusion));
+        Consumer<Conclusion> done = conclusion -> arrived(attempt, task, question, conclusion);
         cut.afterRun(() -> {
             if (attempt.refusal == null) {
                 attempt.started.put(
@@ -474,6 +476,26 @@ final class Trial implements Answers {
      */
     private boolean mustWatchReads() {
         return claiming && leading.inquiries().isAnySilent(leading.hold()::isSilent);
+    }
+
+    /** On the replica's thread. A cut may keep the jobs for long, and the lanes go on answering meanwhile. */
+    private void arrived(Try attempt, Task task, Question question, Conclusion conclusion) {
+        long bytes = HeapBytes.of(conclusion.result().size());
+        if (conclusion.refusal() == null && !leading.backlog().mayArrive(attempt.arrivingBytes, bytes)) {
+            leading.turnstile().pass(() -> attempt.refusal = noRoomForAnswers(task));
+            return;
+        }
+        attempt.arrivingBytes += bytes;
+        leading.backlog().addArriving(bytes);
+        leading.turnstile().pass(() -> {
+            attempt.arrivingBytes -= bytes;
+            leading.backlog().addArriving(-bytes);
+            answered(attempt, task, question, conclusion);
+        });
+    }
+
+    private static Failure noRoomForAnswers(Task task) {
+        return new Failure(Code.OVERLOADED, "the leader has no room for the answers that " + pathOf(task) + " read");
     }
 
     private void answered(Try attempt, Task task, Question question, Conclusion conclusion) {
@@ -491,8 +513,7 @@ final class Trial implements Answers {
         if (attempt.answerBytes + bytes > mostAnswerBytes()) {
             attempt.refusal = tooManyAnswers(task);
         } else if (!leading.backlog().hasRoom(attempt.heldBytes, bytes)) {
-            attempt.refusal = new Failure(
-                    Code.OVERLOADED, "the leader has no room for the answers that " + pathOf(task) + " read");
+            attempt.refusal = noRoomForAnswers(task);
         } else {
             attempt.answerBytes += bytes;
             attempt.heldBytes += HeapBytes.of(bytes);
