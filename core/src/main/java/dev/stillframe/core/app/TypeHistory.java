@@ -3,6 +3,7 @@ package dev.stillframe.core.app;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.FieldKinds;
 import dev.stillframe.core.codec.Misreading;
 import dev.stillframe.core.codec.TypeShape;
 import java.util.ArrayList;
@@ -46,6 +47,8 @@ public final class TypeHistory {
 
     /** For each method of a sharded service, the newest. */
     private final SortedMap<String, ShardKey> keys = new TreeMap<>();
+
+    private final FieldKinds kinds = new FieldKinds();
 
     /** An empty one. */
     public TypeHistory(String application) {
@@ -101,16 +104,16 @@ public final class TypeHistory {
 
     /** What another version would get wrong in a stored row, if anything. */
     public @Nullable String misreading(TableType table, byte[] value, boolean rollback) {
-        return Misreading.of(table.value(), value, shapesOf(table.identity()), rollback);
+        return Misreading.of(table.value(), value, shapesOf(table.identity()), kinds, rollback);
     }
 
     /** The same of a stored message. */
     public @Nullable String misreading(
             ServiceMethod method, byte[] argument, byte @Nullable [] outcome, boolean rollback) {
-        String reason = Misreading.of(method.argument(), argument, shapesOf(argumentOf(method)), rollback);
+        String reason = Misreading.of(method.argument(), argument, shapesOf(argumentOf(method)), kinds, rollback);
         return reason != null || outcome == null
                 ? reason
-                : Misreading.of(method.reply(), outcome, shapesOf(outcomeOf(method)), rollback);
+                : Misreading.of(method.reply(), outcome, shapesOf(outcomeOf(method)), kinds, rollback);
     }
 
     /** Another version's methods that pick other shards than they last did. */

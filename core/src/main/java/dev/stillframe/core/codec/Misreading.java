@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Misreading {
     private final Decoder in;
+    private final FieldKinds kinds;
     private final boolean rollback;
 
-    private Misreading(byte[] bytes, boolean rollback) {
+    private Misreading(byte[] bytes, FieldKinds kinds, boolean rollback) {
+        this.kinds = kinds;
         this.in = new Decoder(bytes);
         this.rollback = rollback;
     }
@@ -29,14 +31,16 @@ public final class Misreading {
      * @param writers the earlier versions that are on record, newest first
      * @param rollback whether the reader has run before
      */
-    public static @Nullable String of(Codec reader, byte[] bytes, List<TypeShape> writers, boolean rollback) {
+    public static @Nullable String of(
+            Codec reader, byte[] bytes, List<TypeShape> writers, FieldKinds kinds, boolean rollback) {
         List<Place> past = writers.stream().map(TypeShape::root).toList();
         String path = reader.type.getSimpleName();
         if (!past.isEmpty() && !past.getFirst().kind().equals(reader.kind)) {
-            return changed(path, past.getFirst(), reader);
+            return changed(path, past.getFirst().kind(), reader);
         }
         try {
-            String reason = new Misreading(bytes, rollback).inValue(reader, alike(past.stream(), reader), false, 0);
+            String reason =
+                    new Misreading(bytes, kinds, rollback).inValue(reader, alike(past.stream(), reader), false, 0);
             return reason == null ? null : path + reason;
         } catch (MalformedException | BadValueException unreadable) {
             return null;
@@ -111,17 +115,19 @@ public final class Misreading {
 
     /** A stored field that the record lacks is fine if it was merely removed. */
     private @Nullable String ofUnknown(RecordCodec record, List<Place> past, int tag, boolean inKey) {
+        for (Component field : record.fields()) {
+            // A field may be older than the record of its types, or have come with its record from another table.
+            String kind =
+                    named(past, field.name()).findFirst().map(Place::kind).orElseGet(() -> kinds.of(field.name(), tag));
+            if (kind != null && Component.tagOf(field.name(), kind) == tag) {
+                return changed("." + field.name(), kind, field.codec());
+            }
+        }
         if (past.isEmpty()) {
             return rollback
                     ? null
                     : ": it has a field that this version lacks, and no record says which;"
                             + " first deploy the jar that wrote it";
-        }
-        for (Component field : record.fields()) {
-            Place last = named(past, field.name()).findFirst().orElse(null);
-            if (last != null && Component.tagOf(field.name(), last.kind()) == tag) {
-                return changed("." + field.name(), last, field.codec());
-            }
         }
         Place newest = past.getFirst();
         String removed = newest.names().stream()
@@ -139,11 +145,14 @@ public final class Misreading {
         List<String> added = record.fieldNames().stream()
                 .filter(name -> newest.part(name) == null)
                 .toList();
-        // Two fields that were each added to a version with neither are not one under two names.
+        // Two fields that were each added to a version with neither, and never met, are not one under two names.
         boolean unrelated = rollback
                 && past.stream()
                         .anyMatch(version -> version.part(removed) == null
-                                && added.stream().allMatch(name -> version.part(name) == null));
+                                && added.stream().allMatch(name -> version.part(name) == null))
+                && past.stream()
+                        .noneMatch(version -> version.part(removed) != null
+                                && added.stream().anyMatch(name -> version.part(name) != null));
         return added.isEmpty() || unrelated ? null : ": " + Comparison.renaming(List.of(removed), added);
     }
 
@@ -159,7 +168,7 @@ public final class Misreading {
         return past.filter(place -> place.kind().equals(reader.kind)).toList();
     }
 
-    private static String changed(String path, Place writer, Codec reader) {
-        return path + ": " + Comparison.retyping(writer.kind(), reader.kind);
+    private static String changed(String path, String kind, Codec reader) {
+        return path + ": " + Comparison.retyping(kind, reader.kind);
     }
 }

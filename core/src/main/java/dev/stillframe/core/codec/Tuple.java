@@ -31,7 +31,7 @@ enum Tuple {
 
     private static final long SECONDS_TO_YEAR_10000 = 253_402_300_800L;
 
-    private final Class<?> type;
+    final Class<?> type;
     final int size;
     final boolean canBeKey;
     final String format;

@@ -2,10 +2,12 @@ package dev.stillframe.core.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.app.Allowance;
 import dev.stillframe.core.app.FakeContext;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TestJars;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,14 +16,6 @@ class EverydayCallsTest {
     private static final String SERVICE = """
             static final class ByLength implements Comparator<String> {
                 public int compare(String a, String b) { return a.length() - b.length(); }
-            }
-            record Money(int cents) {
-                static final Money ZERO = new Money(0);
-                static boolean same(Money one, Object other) { return one == other; }
-                public boolean equals(Object other) {
-                    return same(this, other) || (this == ZERO ? other == ZERO : other instanceof Money money && money.cents == cents);
-                }
-                public int hashCode() { return cents; }
             }
             static java.time.format.DateTimeFormatter format(String pattern) {
                 return java.time.format.DateTimeFormatter.ofPattern(pattern);
@@ -49,16 +43,14 @@ class EverydayCallsTest {
         assertThat(program.usesNewerClasses()).isTrue();
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '#', textBlock = """
-            return new Money(0).equals(Money.ZERO) + " " + new Money(1).equals(Money.ZERO) + " " + (new Money(1) == new Money(1)); # true false true
-            return "" + "x".repeat(5000).matches("\\\\(note\\\\)+");                                                               # false
-            """)
-    void itStaysWithinItsStack(String body, String answer) throws InvalidApplication {
-        Program program = load(body);
+    /** A change here would make replicas of two releases differ. */
+    @Test
+    void whatAnEarlierReleaseStopsIsStoppedHereToo() throws InvalidApplication {
+        var platform = new FakeContext(load("return \"\" + \"x\".repeat(5000).matches(\":\\\\)+\");"));
 
-        assertThat(new FakeContext(program).run("run", null)).isEqualTo(answer);
-        assertThat(program.usesNewerClasses()).isFalse();
+        platform.run("run", null);
+
+        assertThat(platform.allowance.exceeded()).isEqualTo(Allowance.Exceeded.STACK);
     }
 
     private static Program load(String body) throws InvalidApplication {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -87,6 +89,42 @@ class DroppedServiceTest {
         assertThat(stage.await(stage.startDrop("points")).code()).isEqualTo("ok");
 
         assertItReturnsEmpty();
+    }
+
+    @Test
+    void aNewGroupKnowsTheRemovedServicesAndThePastReleases() {
+        stage.cluster.foundGroupsFrom(stage.cluster.awaitLeader(0));
+        stage.cluster.deploy(SECOND, 1);
+        stage.update(0, "orders.plan", 3).result();
+        stage.cluster.deploy(FIRST, 1);
+        stage.cluster.begin(NextEpoch.addGroups(stage.cluster.topology(), 1)).forEach(Machine::start);
+        stage.cluster.machines().forEach(machine -> machine.hear(stage.cluster.topology()));
+        stage.cluster.awaitReady();
+        stage.cluster.submitEquipment(stage.cluster.awaitLeader(0).node(), 2, _ -> {});
+        stage.runFor(2_000);
+        stage.administer(0, 0, new Command.MoveShard("orders", 2)).body();
+        stage.runFor(15_000);
+        assertThat(stage.cluster.awaitLeader(2).replica().catalog().groupOf("orders", 0))
+                .isEqualTo(2);
+
+        assertThat(stage.await(stage.startDrop("points")).code()).isEqualTo("ok");
+
+        assertItReturnsEmpty();
+    }
+
+    @Test
+    void andSoTakesARollbackToOneThatItMissed() {
+        byte[] missed = TestJars.compile(SOURCE + "class Unused {}");
+        stage.cluster.foundGroupsFrom(stage.cluster.awaitLeader(0));
+        stage.cluster.deploy(missed, 1);
+        stage.cluster.deploy(SECOND, 1);
+        stage.cluster.begin(NextEpoch.addGroups(stage.cluster.topology(), 1)).forEach(Machine::start);
+        stage.cluster.machines().forEach(machine -> machine.hear(stage.cluster.topology()));
+        stage.cluster.awaitReady();
+        stage.cluster.submitEquipment(stage.cluster.awaitLeader(0).node(), 2, _ -> {});
+        stage.runFor(2_000);
+
+        assertThat(stage.cluster.tryDeploy(0, missed, 1)).isInstanceOf(Answer.class);
     }
 
     private void leaveTimers(int count) {

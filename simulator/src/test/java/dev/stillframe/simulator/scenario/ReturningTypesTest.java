@@ -155,6 +155,32 @@ class ReturningTypesTest {
         assertThat(refusalOf(wallets("int id, int coupons"))).contains("removing [number] while adding [id]");
     }
 
+    @Test
+    void aRenameByWayOfAVersionWithBothIsOneAllTheSame() {
+        deploy(wallets("int id"), wallets("int id, int cents"));
+        deploy(wallets("int id, int cents, long amount"), wallets("int id, long amount"));
+        stage.update(0, "bank.put", "{'id':1,'amount':5}").result();
+
+        assertThat(refusalOf(wallets("int id, int cents"))).contains("removing [amount] while adding [cents]");
+    }
+
+    @Test
+    void aHiddenFieldKeepsItsTypeInAnotherTable() {
+        String archive = TABLE + """
+                static final Table<Integer, Wallet> OLD = Table.of("old", Integer.class, Wallet.class);
+                @Exposed public static void archive(Update cx) { cx.put(OLD, 1, cx.get(WALLETS, 1).get()); clear(cx); }
+                """;
+        deploy(wallets("int id, int cents"));
+        stage.update(0, "bank.put", "{'id':1,'cents':5}").result();
+        deploy(bank("record Wallet(int id) {}" + archive));
+        stage.update(0, "bank.archive", "{}").result();
+
+        assertThat(refusalOf(bank("record Wallet(int id, long cents) {}" + archive)))
+                .contains("bank.old", "Wallet.cents: the type changed from int to long");
+
+        deploy(bank("record Wallet(int id, long other) {}" + archive));
+    }
+
     private void deploy(byte[]... jars) {
         for (byte[] jar : jars) {
             stage.cluster.deploy(jar, 1);

@@ -54,14 +54,15 @@ class StoredDataTest {
 
     @Test
     void aRowThatIsUnreadableAlreadyKeepsOutNoFix() {
-        String fickle = "record User(int id, Tier tier) { User { if (id == 3) throw new Rejected(\"no\"); id++; } }";
-        String spoil = "@Exposed public static void spoil(Update cx) { put(cx, new User(2, null)); }";
+        String fickle =
+                "record User(int id, Tier tier, int age) { User { if (age == 3) throw new Rejected(\"no\"); age++; } }";
+        String spoil = "@Exposed public static void spoil(Update cx) { put(cx, new User(2, null, 2)); }";
         // Only under cluster version 2 can such a row be stored.
         var old = new Topology(0, Version.FIRST, 2, 3, 3, new Topology(2, 3).seats());
         var spoilt = new Stage(shop(fickle + spoil + "enum Tier { GOLD }"), old, Limits.DEFAULTS, 256 << 20, 1);
         spoilt.update(0, "users-0.spoil", "{}").result();
 
-        spoilt.cluster.deploy(shop(fickle.replace("id++;", "") + "enum Tier { GOLD }"), 1);
+        spoilt.cluster.deploy(shop(fickle.replace("age++;", "") + "enum Tier { GOLD }"), 1);
         spoilt.assertUnharmed();
     }
 

@@ -83,16 +83,11 @@ public final class Patterns {
         return Strings.piece(matcher.replaceFirst(replacer));
     }
 
-    /** A parenthesis after a backslash closes no group. */
-    private static boolean mayRepeatAGroup(String regex) {
-        String plain = regex.replace("\\\\", "x").replace("\\)", "x");
-        return plain.contains(")*") || plain.contains(")+") || plain.contains("){");
-    }
-
     private static CharSequence counted(Pattern pattern, CharSequence input) {
         String regex = pattern.pattern();
         Meter.charge(regex.length(), MATCHER_BYTES);
-        if (input.length() > MAX_CHARS_FOR_REPEATED_GROUPS && mayRepeatAGroup(regex)) {
+        if (input.length() > MAX_CHARS_FOR_REPEATED_GROUPS
+                && (regex.contains(")*") || regex.contains(")+") || regex.contains("){"))) {
             throw Meter.current().exceed(Resource.STACK);
         }
         return new Counted(input instanceof String text ? text : Strings.piece(input));

@@ -40,12 +40,6 @@ public final class Values {
         }
     };
 
-    /** The records whose {@code ==} is under way on this thread, innermost first. */
-    private record Compared(
-            Object first, @Nullable Object second, @Nullable Compared outer) {}
-
-    private static final ThreadLocal<@Nullable Compared> COMPARED = new ThreadLocal<>();
-
     private Values() {}
 
     /** Whether two equal values are one object depends on JVM flags and on the platform's caches. */
@@ -56,28 +50,9 @@ public final class Values {
                 || isPlain(first)
                 || (isReadOnly(first) && isReadOnly(second))) {
             Costs.compare(first);
-            return first instanceof Composite record ? sameRecord(record, second) : Objects.equals(first, second);
+            return Objects.equals(first, second);
         }
         return first == second;
-    }
-
-    /** A record's own {@code equals} may use {@code ==} on the very pair that it is asked about. Then their fields decide. */
-    @SuppressWarnings("ReferenceEquality")
-    private static boolean sameRecord(Composite first, @Nullable Object second) {
-        Compared outer = COMPARED.get();
-        for (Compared open = outer; open != null; open = open.outer()) {
-            if (open.first() == first && open.second() == second) {
-                return second instanceof Composite other
-                        && other.getClass() == first.getClass()
-                        && Arrays.equals(first.sandboxComponents(), other.sandboxComponents());
-            }
-        }
-        COMPARED.set(new Compared(first, second, outer));
-        try {
-            return Objects.equals(first, second);
-        } finally {
-            COMPARED.set(outer);
-        }
     }
 
     public static int hashCode(Object receiver) {

@@ -45,6 +45,10 @@ final class Readability {
     private final Limits limits;
     private final Homes homes;
     private final Leftovers leftovers;
+
+    /** The services that an earlier release of Stillframe has removed, unless the jar is one that has run. */
+    private final List<String> unrecorded;
+
     private final boolean rollback;
 
     /** Under cluster version 2, a message that cannot run holds up its queue instead. */
@@ -65,6 +69,10 @@ final class Readability {
         this.shards = next.shards().collect(Collectors.toMap(Shard::name, shard -> shard));
         this.limits = limits;
         this.rollback = PastReleases.includes(state, next.release());
+        this.unrecorded = leftovers.services().stream()
+                .map(Leftovers.Service::name)
+                .filter(service -> !rollback && PastTypes.find(state, service) == null)
+                .toList();
         this.keepsUnreadable = regime.version() >= Version.THIRD;
         this.historyOf =
                 service -> histories.computeIfAbsent(service, _ -> PastTypes.of(state, application, service, running));
@@ -73,6 +81,7 @@ final class Readability {
     private Readability(Readability other) {
         this.homes = other.homes;
         this.leftovers = other.leftovers;
+        this.unrecorded = other.unrecorded;
         this.deployed = other.deployed;
         this.shards = other.shards;
         this.limits = other.limits;
@@ -178,7 +187,15 @@ final class Readability {
             byte[] argument,
             byte @Nullable [] outcome) {
         ServiceMethod method = shard == null || name == null ? null : find(shard.service(), name, kind);
-        if (shard != null && method != null) {
+        if (shard != null
+                && method != null
+                && unrecorded.contains(shard.service().name())) {
+            refuse(
+                    shard,
+                    method + ": cannot read a message",
+                    "no record says which type it has; first deploy the jar that"
+                            + " last had the service, or `stillframe drop " + shard.service() + "`");
+        } else if (shard != null && method != null) {
             judgeTypes(
                     shard,
                     method + ": cannot read a message",

@@ -1,0 +1,97 @@
+package dev.stillframe.core.updates.propose;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.Letter;
+import dev.stillframe.core.app.InvalidApplication;
+import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.PastTypes;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Regime;
+import dev.stillframe.core.group.run.Tables;
+import dev.stillframe.core.group.state.Draft;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Snapshot;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What earlier releases of Stillframe removed has no record of its types, and is still not misread. */
+class UnrecordedTypesTest {
+    private static final Regime REGIME = new Regime(Version.THIRD, 0);
+
+    private final Draft state = Snapshot.EMPTY.edit();
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            int                  | 5
+            char                 | "c"
+            Instant              | "2027-01-31T09:30:00Z"
+            List<Long>           | [5]
+            Map<String, Integer> | {"a":5}
+            """)
+    void aFieldCannotReturnWithAnotherType(String type, String value) throws InvalidApplication {
+        Shard writer = shardOf(bank("int id, " + type + " credit"));
+        TableType table = writer.service().tables().getFirst();
+        Object account = table.value().fromJson(("{\"id\":1,\"credit\":" + value + "}").getBytes(UTF_8));
+        var row = new Entry(Tables.keyOf(writer, table, 1), table.value().toBytes(account));
+
+        assertThat(obstacles(row, "int id, long credit"))
+                .singleElement()
+                .asString()
+                .contains("Account.credit: the type changed from " + type + " to long");
+        assertThat(obstacles(row, "int id, " + type + " credit")).isEmpty();
+        assertThat(obstacles(row, "int id, long other")).isEmpty();
+    }
+
+    @Test
+    void aRemovedServicesMessagesKeepOutANewJar() throws InvalidApplication {
+        Placement next = bank("int id");
+        new Leftovers(List.of(), List.of(Leftovers.Service.of(next.shards().toList()))).store(state);
+        byte[] cents = shardOf(next).service().method("pay").argument().toBytes(500);
+        var letter = new Letter("bank", "pay", cents, null, new byte[0], null);
+
+        assertThat(obstacles(next, letter)).singleElement().asString().contains("no record says which type");
+
+        PastTypes.note(state, next.program());
+        assertThat(obstacles(next, letter)).isEmpty();
+    }
+
+    private List<String> obstacles(Entry row, String fields) throws InvalidApplication {
+        Placement next = bank(fields);
+        var check = new Readability(state, REGIME, bank("int id"), next, Limits.DEFAULTS);
+        check.tryRow(shardOf(next), shardOf(next).service().tables().getFirst(), row);
+        return check.obstacles();
+    }
+
+    private List<String> obstacles(Placement next, Letter letter) {
+        var check = new Readability(state, REGIME, null, next, Limits.DEFAULTS);
+        check.tryKept(new Channel("bank", "bank"), letter);
+        return check.obstacles();
+    }
+
+    private static Shard shardOf(Placement release) {
+        return release.shards().findFirst().orElseThrow();
+    }
+
+    private static Placement bank(String fields) throws InvalidApplication {
+        byte[] jar = TestJars.compile("""
+                record Account(%s) {}
+                @Application(name = "bank", services = Bank.class) @Service(name = "bank") class Bank {
+                    static final Table<Integer, Account> ALL = Table.of("all", Integer.class, Account.class);
+                    public static void pay(Update cx, Integer cents) {}
+                }
+                """.formatted(fields));
+        return new Placement(new Release("bank", Release.versionOf(jar), 1), Program.load(jar, 1), 1);
+    }
+}
