@@ -1,0 +1,35 @@
+# Bug 47: a node that started took its file's epoch without asking
+
+Found by the tester of suspected losses (a model).
+
+## How it showed
+
+A restart during `group add` admitted a group that had never run. A file whose change was given up took a node out of its
+cluster.
+
+## Cause
+
+`RosterFile.load` used any later epoch in the file, though the file called it unfinished.
+
+## Fix
+
+Beside an unfinished file a node keeps to its stored roster, and hears of the change from the command or a peer. `replace`,
+which also announces the file's epoch, refuses while `group add` waits for its nodes. A contradiction now names
+`roster.toml`.
+
+A node whose disk is empty has no stored roster, and still takes the file's. That change has been agreed, so it splits
+nothing, but a new group can then be admitted before it runs.
+
+## Test
+
+`OtherCopiesTest.neitherARestartNorAReplacementAdmitsAGroupThatHasNotStarted`, seen to fail without either part.
+
+## Scripts
+
+`restart-admits-unstarted-group` passes, also with `CONTROL=1`. The original `unaccepted-file-splits-cluster` stops in its
+set-up, since the cluster has now agreed on the first change and refuses the second. The one in
+`system-tests/src/test/scripts` undoes the first as that refusal says, and passes, also with `CONTROL=1`.
+
+## Cost
+
+None.
