@@ -18,7 +18,7 @@ are](bug-008-returning-table-zeroes.md): the argument, a callback's context and 
 passes over a timer that merely cannot run. A waiting message also refuses a version in which its shard key would pick another
 shard, or its callback could not read its handler's result.
 
-A handler that 0.1.0 or 0.2.0 removed has no record. If it returns with another kind of plain number, nothing can tell.
+A service that 0.1.0 or 0.2.0 removed has no record, which is [bug 171](bug-171-old-timer-retyped.md).
 
 ## Test
 

@@ -30,3 +30,14 @@ long handler waiting through an outage.
 
 Such a handler still holds its queue for 15 s or more. One that would fit on an idle cluster can fail if every block is slow
 for many tries on end.
+
+## A service that returned without its handler
+
+Found by the tester of stress and limits (a model). A service came back after a rollback with its handler renamed. Its old
+timer then waited for ever, and so did those behind it. The check for removed handlers compared only with the running version,
+which lacked the service.
+
+Now a returning service makes the deployment read all messages and timers, and one whose handler is missing refuses a new jar
+(`Readability.tryCall`). After a rollback such a timer fails and is kept, and so holds up no other.
+`ReturningServiceTest.itKeepsTheHandlersOfItsTimers` was seen to fail with that rule edited out.
+`service-returns-without-handler` passes by the refusal, and with `CONTROL=1` both timers run. It costs nothing else.

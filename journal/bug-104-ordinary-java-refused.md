@@ -16,16 +16,16 @@ to be exactly its replacement's.
 
 Every exception of the JDK has the members of its listed supertypes, and an inherited method finds its replacement. The list gains
 `DateTimeFormatter.parse` and `withResolverStyle`, `Matcher.replaceAll` and `replaceFirst` with a function, `Stream.builder` and
-`Arrays.deepToString`. A record's `equals` may use `==` on itself, and an escaped parenthesis is no longer taken for a group. The
-manual gives the limit on a key's size.
+`Arrays.deepToString`. The manual gives the limit on a key's size.
 
-Three of the cases seen once are unchanged. `BitSet` is refused, since one `set` can allocate 256 MiB that nothing counts. A hash
+Five of the cases seen once are unchanged. `BitSet` is refused, since one `set` can allocate 256 MiB that nothing counts. A hash
 key that leads back to itself runs out of stack. A `NullPointerException` whose own message starts with "Cannot " gets the fixed
-text, because replicas of 0.2.0 give it that.
+text, because replicas of 0.2.0 give it that. For the same reason an `equals` that uses `==` on itself, and `\)+` on a long text,
+are still `over_budget` ([bug 169](bug-169-escaped-paren-splits-versions.md)).
 
 ## Test
 
-`EverydayCallsTest`, whose twelve cases were seen to fail without the fix.
+`EverydayCallsTest`, whose ten cases of loading were seen to fail without the fix.
 
 ## Scripts
 

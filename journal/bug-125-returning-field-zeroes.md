@@ -14,7 +14,7 @@ A field's tag holds only its outer kind, and the running version, which lacked t
 
 That of [bug 8](bug-008-returning-table-zeroes.md), which holds at every depth. A field that returns under its name with another
 outer type is refused as well, while a row has the old value. Inside a field that 0.2.0 removed, any stored field that a new jar
-lacks is refused. If such a field itself returns with another type it starts at its default, as 0.2.0 had it.
+lacks is refused. Such a field's own type is [bug 170](bug-170-old-field-retyped.md).
 
 ## Test
 
