@@ -165,6 +165,12 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
         if (replicas.stream().noneMatch(NodeStatus::isLeader)) {
             return "STUCK: no leader; " + counts;
         }
+        if (replicas.stream().anyMatch(NodeStatus::cannotCommit)) {
+            return "STUCK: its leader cannot commit; " + counts;
+        }
+        if (replicas.stream().anyMatch(NodeStatus::leadsApart)) {
+            return "STUCK: it has yet to rejoin the other groups; " + counts;
+        }
         if (replicas.stream().anyMatch(NodeStatus::hasTroubledMessages)) {
             return "degraded: messages wait or have failed; " + counts;
         }

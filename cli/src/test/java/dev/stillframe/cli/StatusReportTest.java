@@ -10,8 +10,23 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StatusReportTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"apart", "cannot_commit"})
+    void aGroupThatHasALeaderButDoesNotServeIsStuck(String gauge, @TempDir Path dir) {
+        ClusterConfig config = ClusterPlan.loopback(1, 1, 7000).create(dir).config();
+        var status = JsonNodeFactory.instance.objectNode().put("role", "leader");
+        status.putObject("gauges").put(gauge, 1);
+
+        assertThat(new StatusReport(
+                                config, List.of(new NodeStatus(config.members().getFirst(), status)))
+                        .text())
+                .contains("g0: STUCK");
+    }
+
     @Test
     void aDegradedGroupNamesTheReplicaThatIsNotReady(@TempDir Path dir) {
         ClusterConfig config = ClusterPlan.loopback(1, 3, 7000).create(dir).config();

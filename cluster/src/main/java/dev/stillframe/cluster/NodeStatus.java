@@ -80,6 +80,16 @@ public record NodeStatus(Member member, JsonNode json) {
                 .anyMatch(gauge -> json.path("gauges").path(gauge).asLong() > 0);
     }
 
+    /** Whether it leads a group that has yet to rejoin the others, after it lost its majority. */
+    public boolean leadsApart() {
+        return json.path("gauges").path("apart").asLong() > 0;
+    }
+
+    /** Whether it leads a group whose disks have stopped taking its blocks. */
+    public boolean cannotCommit() {
+        return json.path("gauges").path("cannot_commit").asLong() > 0;
+    }
+
     public boolean hasMovingShards() {
         return json.path("gauges").path("moving_shards").asLong() > 0;
     }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.across.rejoin.Setback;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.certify.Certifier;
@@ -81,6 +82,17 @@ final class Replication implements Raft.Events {
     /** Whether this replica may answer from its own state. */
     boolean isServing() {
         return raft.joined() && applier.mayServe();
+    }
+
+    /** Whether its group has yet to rejoin the others, after an election that may have lost entries. */
+    boolean isApart() {
+        return Setback.keepsApart(ledger.certified(), node.topology())
+                || (proposer != null && proposer.rejoiner().isApart());
+    }
+
+    /** Whether its newest certified block is that old. */
+    boolean hasStoodStillFor(long micros) {
+        return !ledger.hasSealed(node.clock().now() - micros);
     }
 
     /** The leader's part, if this replica leads and has committed an entry of its term. */

@@ -4,6 +4,7 @@ import dev.stillframe.core.across.message.Deliver;
 import dev.stillframe.core.across.message.Delivered;
 import dev.stillframe.core.across.message.Stalled;
 import dev.stillframe.core.across.move.MoveNote;
+import dev.stillframe.core.across.rejoin.RejoinNote;
 import dev.stillframe.core.across.reshard.ReshardNote;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
@@ -73,28 +74,33 @@ final class VoterDispatcher {
                 }
             }
             case WALL_READING -> replication.clockPoll.receive(from, WallReading.read(in));
-            case DELIVER -> {
+            case REJOIN -> {
                 if (proposer != null) {
+                    proposer.rejoiner().receive(from, RejoinNote.read(in));
+                }
+            }
+            case DELIVER -> {
+                if (proposer != null && !proposer.rejoiner().isApart()) {
                     proposer.mail().receive(topology.groupOf(from), Deliver.read(in));
                 }
             }
             case SHARD_MOVE -> {
-                if (proposer != null) {
+                if (proposer != null && !proposer.rejoiner().isApart()) {
                     proposer.mover().receive(MoveNote.read(in));
                 }
             }
             case RESHARD -> {
-                if (proposer != null) {
+                if (proposer != null && !proposer.rejoiner().isApart()) {
                     proposer.resharder().receive(ReshardNote.read(in));
                 }
             }
             case STALLED -> {
-                if (proposer != null) {
+                if (proposer != null && !proposer.rejoiner().isApart()) {
                     proposer.mail().receive(Stalled.read(in));
                 }
             }
             case DELIVERED -> {
-                if (proposer != null) {
+                if (proposer != null && !proposer.rejoiner().isApart()) {
                     proposer.mail().receive(Delivered.read(in));
                 }
             }

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 
 /** What a group's replica adds to a node's {@link Status}. */
 final class VoterStatuses {
+    /** Even an idle group certifies several blocks a second. */
+    private static final long STANDSTILL_MICROS = 3_000_000;
+
     private VoterStatuses() {}
 
     static String role(Replication replication) {
@@ -25,6 +28,8 @@ final class VoterStatuses {
     static boolean isReady(Replication replication) {
 
         return replication.isServing()
+                && !replication.isApart()
+                && !replication.hasStoodStillFor(STANDSTILL_MICROS)
                 && replication.horizon.isInTouch()
                 && replication.ledger.hasSealed(replication.frames.stable() - Seals.IDLE_MICROS);
     }
@@ -45,6 +50,7 @@ final class VoterStatuses {
         gauges.put("last_update_height", replication.applier.history().lastUpdateHeight());
         Proposer proposer = replication.proposer();
         if (proposer != null) {
+            gauges.put("cannot_commit", cannotCommit(replication) ? 1L : 0L);
             proposer.gauges(gauges::put);
             replication.clockPoll.gauges(gauges::put);
         }
@@ -55,6 +61,10 @@ final class VoterStatuses {
         String waitingFor = replication.raft.waitingFor();
         if (waitingFor != null) {
             warnings.add(waitingFor);
+        }
+        if (cannotCommit(replication)) {
+            warnings.add("it leads, but cannot commit: no majority has synced its blocks for "
+                    + STANDSTILL_MICROS / 1_000_000 + " s. Check its group's disks");
         }
         if (replication.ledger.isDamaged() && node.topology().voting() == 1) {
             warnings.add(
@@ -92,6 +102,12 @@ final class VoterStatuses {
                     + node.limits().describe(Limit.STATE_HEAP_PERCENT) + ")");
         }
         return warnings;
+    }
+
+    private static boolean cannotCommit(Replication replication) {
+        return replication.proposer() != null
+                && replication.raft.commitIndex() < replication.raft.lastIndex()
+                && replication.hasStoodStillFor(STANDSTILL_MICROS);
     }
 
     private static Stream<String> leftovers(Rows state) {

@@ -59,7 +59,7 @@ class PlantedBugsTest {
                     "tally.keyBytes(), tally.ids())"),
             new PlantedBug(
                     "Ids leap alike in every restore",
-                    "across/backup/Restoration.java",
+                    "group/ledger/Tally.java",
                     "random.nextLong(longest / 8, longest)",
                     "longest / 2"),
             new PlantedBug(

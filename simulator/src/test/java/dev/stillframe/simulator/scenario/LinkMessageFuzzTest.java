@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Stalled;
+import dev.stillframe.core.across.rejoin.RejoinNote;
 import dev.stillframe.core.across.reshard.ReshardNote;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
@@ -149,6 +150,11 @@ class LinkMessageFuzzTest {
         recent.put(
                 Tag.RESHARD,
                 new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), decision.toBytes()))));
+        var question = new Encoder();
+        new RejoinNote.Question(1).write(question);
+        recent.put(
+                Tag.REJOIN,
+                new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), question.toBytes()))));
         cluster.machine(0).replica().survey().poll();
         cluster.export(0, (exports, done) -> exports.rows("back", "rows", null, null, done));
         Machine blank = cluster.machine(3 + (cluster.awaitLeader(1).node() + 1) % 3);

@@ -1,6 +1,7 @@
 package dev.stillframe.core.across.backup;
 
 import dev.stillframe.core.across.move.Retirement;
+import dev.stillframe.core.across.rejoin.Setback;
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Sha256;
@@ -17,15 +18,6 @@ import java.util.random.RandomGenerator;
 
 /** Turns the groups' states at a frame into the first states of one new cluster. */
 public final class Restoration {
-    /** Ids from counts below this are under 2^53, so that every reader of JSON takes them exactly. */
-    private static final long EXACT_COUNTS = 1L << 43;
-
-    /** Ids from counts below this are positive. */
-    private static final long ALL_COUNTS = 1L << 53;
-
-    /** With less room than this for exact ids, being unique matters more. */
-    private static final long LEAST_ROOM = 1L << 41;
-
     private final long frame;
     private final long ids;
 
@@ -38,9 +30,8 @@ public final class Restoration {
     public Restoration(long frame, List<Header> saved, RandomGenerator random) {
         long count =
                 saved.stream().mapToLong(header -> header.tally().ids()).max().orElse(0);
-        long longest = EXACT_COUNTS - count >= LEAST_ROOM ? (EXACT_COUNTS - count) / 4 : (ALL_COUNTS - count) / 64;
         this.frame = frame;
-        this.ids = count + random.nextLong(longest / 8, longest);
+        this.ids = Tally.leapOfIds(count, random);
     }
 
     /** The same groups under the same version, with some number of replicas each. */
@@ -73,6 +64,7 @@ public final class Restoration {
     private static Snapshot withNoRemoval(Snapshot state) {
         Draft draft = state.edit();
         Retirement.endBefore(draft, Long.MAX_VALUE);
+        Setback.forget(draft);
         return draft.commit();
     }
 

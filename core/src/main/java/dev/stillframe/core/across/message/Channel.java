@@ -26,6 +26,15 @@ public record Channel(String from, String to) {
             return sent - pruned;
         }
 
+        byte[] toBytes() {
+            return new Encoder()
+                    .varint(group)
+                    .varint(sent)
+                    .varint(pruned)
+                    .varint(bytes)
+                    .toBytes();
+        }
+
         static Backlog read(byte[] row) {
             Decoder in = new Decoder(row);
             return new Backlog(in.below(Integer.MAX_VALUE), in.varint(), in.varint(), in.varint());
@@ -122,6 +131,12 @@ public record Channel(String from, String to) {
         store(state, new Backlog(before.group(), before.sent(), Math.max(before.pruned(), upTo), bytes));
     }
 
+    /** The sender's row once the messages up to a number count as sent and delivered. Those that it kept are deleted. */
+    byte[] skip(WritableRows state, Backlog before, long upTo) {
+        outgoing(state, before.pruned(), before.sent(), Long.MAX_VALUE).forEach(row -> state.delete(row.key()));
+        return new Backlog(before.group(), upTo, upTo, 0).toBytes();
+    }
+
     /** The number of the last message that the receiver has handled. */
     public long received(Rows state) {
         byte[] row = state.get(key(StateKeys.Space.RECEIVED));
@@ -142,12 +157,7 @@ public record Channel(String from, String to) {
     }
 
     private void store(WritableRows state, Backlog backlog) {
-        Encoder row = new Encoder()
-                .varint(backlog.group())
-                .varint(backlog.sent())
-                .varint(backlog.pruned())
-                .varint(backlog.bytes());
-        state.put(key(StateKeys.Space.CHANNELS), row.toBytes());
+        state.put(key(StateKeys.Space.CHANNELS), backlog.toBytes());
     }
 
     byte[] key(StateKeys.Space space) {

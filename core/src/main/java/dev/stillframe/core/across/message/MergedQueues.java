@@ -2,6 +2,7 @@ package dev.stillframe.core.across.message;
 
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
@@ -91,6 +92,20 @@ public final class MergedQueues {
                 state.delete(count.key());
                 state.put(new Count(count.sends(), count.channel(), count.value(), heir).key(), count.value());
             }
+        }
+    }
+
+    /** Makes one end of a channel count at least this many messages as done with. {@code heir} keeps a merged shard's count. */
+    public static void raise(WritableRows state, boolean sends, Channel channel, @Nullable String heir, long last) {
+        byte[] key = new Count(sends, channel, new byte[0], heir).key();
+        byte[] row = state.get(key);
+        if (sends) {
+            Channel.Backlog before = row == null ? new Channel.Backlog(0, 0, 0, 0) : Channel.Backlog.read(row);
+            if (before.sent() < last) {
+                state.put(key, channel.skip(state, before, last));
+            }
+        } else if ((row == null ? 0 : new Decoder(row).varint()) < last) {
+            state.put(key, new Encoder().varint(last).toBytes());
         }
     }
 

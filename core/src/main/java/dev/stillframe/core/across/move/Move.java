@@ -82,6 +82,10 @@ public record Move(String shard, long id, Phase phase, int peer, long epoch, Lis
         return isBarred(state) || Reservation.inForce(state, stamp) != null || Deployment.isUnconfirmed(state);
     }
 
+    static List<Long> tablesOf(Shard shard) {
+        return shard.service().tables().stream().map(shard::prefixOf).toList();
+    }
+
     static Move read(Decoder in) {
         int format = in.u8();
         if (format != FORMAT) {

@@ -185,15 +185,13 @@ public final class Mover {
                                 + table + "`");
             }
         }
-        List<Long> tables =
-                shard.service().tables().stream().map(shard::prefixOf).toList();
         var move = new Move(
                 shard.name(),
                 stamp,
                 Move.Phase.LEAVING,
                 to,
                 Homes.of(state).epochOf(shard.name()) + 1,
-                tables,
+                Move.tablesOf(shard),
                 Bookmark.start(stamp));
         move.store(state);
         return move;
@@ -231,12 +229,12 @@ public final class Mover {
         switch (move.phase()) {
             case LEAVING, FROZEN -> departures.pursue(move);
             case ARRIVING, CLAIMED -> arrivals.report(move);
-            case RESTARTING, PURGING -> steps.from(move, 0, edit -> purge(move, edit));
+            case RESTARTING, PURGING -> steps.from(move, 0, edit -> purge(node, move, edit));
         }
     }
 
     /** Deletes a few rows in each block, so that updates go on. */
-    private void purge(Move move, Steps.Edit edit) {
+    static void purge(Node node, Move move, Steps.Edit edit) {
         WritableRows state = edit.state();
         ShardRows.Page page =
                 move.rows(state, node.topology()).purge(edit, node.settings().logUnitBytes());

@@ -139,6 +139,11 @@ final class Participant {
         report(own);
     }
 
+    @Nullable
+    String problem() {
+        return problem;
+    }
+
     void report(Reshard own) {
         Rows state = state();
         boolean frozen = own.phase() == Reshard.Phase.FROZEN || own.phase() == Reshard.Phase.SEALED;
@@ -214,7 +219,7 @@ final class Participant {
                         copy.changes().bytes())) {
             problem = Topology.groupName(node.group()) + " has no room for a second copy of its shards ("
                     + node.limits().describe(Limit.STATE_HEAP_PERCENT) + "). Move others away first";
-        } else if (frozen) {
+        } else if (frozen && !Deployment.of(state().get(Deployment.key())).apart()) {
             problem = Obstacles.atLast(state(), rows.shards(), own.plan(), node.topology());
         }
         if (copy == null || problem != null) {
@@ -311,7 +316,7 @@ final class Participant {
         return sorter;
     }
 
-    private Sorter sorterOf(Catalog catalog, Plan plan) {
+    Sorter sorterOf(Catalog catalog, Plan plan) {
         return new Sorter(
                 plan,
                 Objects.requireNonNull(catalog.service(plan.service())),

@@ -17,14 +17,16 @@ public final class Catalog {
     private final List<Placement> placements;
     private final Homes homes;
     private final boolean unconfirmed;
+    private final boolean apart;
     private final Map<String, Shard> shards = new LinkedHashMap<>();
     private final Map<String, List<Shard>> services = new HashMap<>();
 
     public Catalog(List<Placement> releases, Homes homes) {
-        this(releases, homes, false);
+        this(releases, homes, false, false);
     }
 
-    Catalog(List<Placement> releases, Homes homes, boolean unconfirmed) {
+    Catalog(List<Placement> releases, Homes homes, boolean unconfirmed, boolean apart) {
+        this.apart = apart;
         this.unconfirmed = unconfirmed;
         this.placements = releases.stream().map(release -> release.with(homes)).toList();
         this.homes = homes;
@@ -57,6 +59,11 @@ public final class Catalog {
     public boolean mayAwaitEquipment(Topology topology, int group) {
         boolean founded = group != Topology.NO_GROUP && group < topology.foundingGroups();
         return unconfirmed || (placements().isEmpty() && !founded && topology.groupBound() > topology.foundingGroups());
+    }
+
+    /** As {@link Deployment#apart}. */
+    public boolean isApart() {
+        return apart;
     }
 
     public Shard shard(String name) throws Refusal {

@@ -106,7 +106,7 @@ public final class Catalogs {
                 return null;
             }
             awaited = List.of();
-            catalog = new Catalog(placements, deployment.homes(), deployment.unconfirmed());
+            catalog = new Catalog(placements, deployment.homes(), deployment.unconfirmed(), deployment.apart());
             catalogs.put(ByteBuffer.wrap(row), catalog);
             madeFor.remove(ByteBuffer.wrap(row));
             madeFor.add(ByteBuffer.wrap(row));

@@ -1,11 +1,14 @@
 package dev.stillframe.core.group.catalog;
 
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -17,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  * Until a shard moves, the row holds only the releases, which is format 1.
  *
  * @param unconfirmed whether the group is new, and may have missed a deployment since its first state was copied
+ * @param apart whether the group may have lost entries, and serves nothing until it agrees with the others again
  */
-public record Deployment(List<Release> releases, Homes homes, boolean unconfirmed) {
+public record Deployment(List<Release> releases, Homes homes, boolean unconfirmed, boolean apart) {
     private static final int FORMAT = 2;
     private static final int UNCONFIRMED_FORMAT = 3;
+    private static final int APART_FORMAT = 4;
 
     public static byte[] key() {
         return StateKeys.Space.DEPLOYMENT.key().toBytes();
@@ -40,25 +45,37 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
                         < 0;
     }
 
+    /** What a group that is apart says to a call. */
+    public static Failure whileApart(int group) {
+        return new Failure(
+                Code.UNAVAILABLE,
+                Topology.groupName(group)
+                        + " lost its majority, and has yet to rejoin the other groups: see `stillframe status`");
+    }
+
     public static Deployment of(byte @Nullable [] row) {
         if (row == null) {
-            return new Deployment(List.of(), Homes.NONE, false);
+            return new Deployment(List.of(), Homes.NONE, false, false);
         }
         Decoder in = new Decoder(row);
         List<Release> releases = in.list(Release::read);
         if (in.remaining() == 0) {
-            return new Deployment(releases, Homes.NONE, false);
+            return new Deployment(releases, Homes.NONE, false, false);
         }
         int format = in.u8();
-        if (format != FORMAT && format != UNCONFIRMED_FORMAT) {
+        if (format < FORMAT || format > APART_FORMAT) {
             throw new MalformedException(
-                    "a deployment has format " + format + ", and this release reads 1 to " + UNCONFIRMED_FORMAT);
+                    "a deployment has format " + format + ", and this release reads 1 to " + APART_FORMAT);
         }
-        return new Deployment(releases, Homes.read(in), format == UNCONFIRMED_FORMAT);
+        boolean apart = format == APART_FORMAT;
+        return new Deployment(releases, Homes.read(in), apart ? in.bool() : format == UNCONFIRMED_FORMAT, apart);
     }
 
     public byte[] toBytes() {
         Encoder out = new Encoder().list(releases, Release::write);
+        if (apart) {
+            return homes.write(out.u8(APART_FORMAT)).bool(unconfirmed).toBytes();
+        }
         if (unconfirmed) {
             return homes.write(out.u8(UNCONFIRMED_FORMAT)).toBytes();
         }
@@ -66,11 +83,15 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
     }
 
     public Deployment unconfirmed(boolean changed) {
-        return new Deployment(releases, homes, changed);
+        return new Deployment(releases, homes, changed, apart);
+    }
+
+    public Deployment apart(boolean changed) {
+        return new Deployment(releases, homes, unconfirmed, changed);
     }
 
     public Deployment with(Homes changed) {
-        return new Deployment(releases, changed, unconfirmed);
+        return new Deployment(releases, changed, unconfirmed, apart);
     }
 
     /** This deployment, with a release in the place of its application's present one. */
@@ -82,6 +103,7 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
                         .sorted(Comparator.comparing(Release::application))
                         .toList(),
                 homes,
-                unconfirmed);
+                unconfirmed,
+                apart);
     }
 }

@@ -36,6 +36,10 @@ public final class Equipment {
                 .forEach(row -> shared.put(row.key(), row.value()));
         new Leftovers(List.of(), Leftovers.of(state).services()).store(shared);
         Candidates.clear(shared);
+        Deployment deployment = Deployment.of(state.get(Deployment.key()));
+        if (deployment.apart()) {
+            shared.put(Deployment.key(), deployment.apart(false).toBytes());
+        }
         return rowsOf(shared);
     }
 

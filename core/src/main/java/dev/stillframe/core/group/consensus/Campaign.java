@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers votes, or pre-votes, which change nobody's term and so can go on for as long as it takes. */
 final class Campaign implements Role {
-    /** A forced election leaps over the terms that the absent replicas may have used. */
-    private static final long FORCED_TERMS = 1_000_000;
-
     private final RaftMember member;
     private final Waiver waiver;
     private final boolean preVote;
@@ -19,6 +16,7 @@ final class Campaign implements Role {
     private final long expiresMicros;
     private final @Nullable Ballot[] ballots;
     private long askMicros;
+    private boolean hasLeapt;
 
     private Campaign(RaftMember member, Waiver waiver, boolean preVote, long expiresMicros) {
         this.member = member;
@@ -34,10 +32,11 @@ final class Campaign implements Role {
         return new Campaign(member, waiver, true, Long.MAX_VALUE);
     }
 
-    /** Enters the next term, and votes for itself. */
-    static Campaign forVotes(RaftMember member, Waiver waiver, long waitMicros) {
+    /** Enters the next term, and votes for itself. Only a campaign that leaps may win at the price of committed entries. */
+    static Campaign forVotes(RaftMember member, Waiver waiver, boolean leaps, long waitMicros) {
         Campaign campaign = new Campaign(member, waiver, false, member.nowMicros() + waitMicros);
-        long term = member.term() + (waiver.isActive() ? FORCED_TERMS : 1);
+        campaign.hasLeapt = leaps;
+        long term = member.term() + (leaps ? Raft.TERMS_IN_ERA : 1);
         member.log.setVote(member.log.vote().atLeast(term).castFor(campaign.nonce));
         return campaign;
     }
@@ -73,22 +72,36 @@ final class Campaign implements Role {
         ballots[replica] = null;
     }
 
-    boolean isWon() {
+    /** Whether the voters that back it may lack a committed entry. Empty disks that found a group have lost none. */
+    boolean mayLoseEntries() {
+        Quorum backers = backers();
+        boolean founds = member.entries.lastIndex() == 0 && backers.isEveryone() && backers.isAllBlank();
+        return !founds && (waiver.isActive() || backers.mayHaveForgotten());
+    }
+
+    private Quorum backers() {
         Quorum quorum = new Quorum(member.voting());
         quorum.add(member.self, member.standing());
-        boolean refused = hasRefused(member.witness());
         for (int replica = 0; replica < member.voting(); replica++) {
             Ballot ballot = ballots[replica];
             if (ballot != null && ballot.granted()) {
                 quorum.add(replica, ballot.standing());
             }
-            refused |= ballot != null && !ballot.granted();
+        }
+        return quorum;
+    }
+
+    boolean isWon() {
+        Quorum quorum = backers();
+        boolean refused = hasRefused(member.witness());
+        for (int replica = 0; replica < member.voting(); replica++) {
+            refused |= hasRefused(replica);
         }
         // An override may lose entries, so it first gives any replica with a better log the time to object.
         boolean unopposed = !preVote || (!refused && member.nowMicros() - startedMicros >= Timing.ELECTION_MICROS);
         // Empty disks found a group only if there is no other disk, as at a first start.
         boolean founded = member.entries.lastIndex() > 0 || quorum.isEveryone();
-        return (preVote || member.log.isVoteDurable())
+        return (preVote || (member.log.isVoteDurable() && (hasLeapt || !mayLoseEntries())))
                 && ((quorum.isReached() && !mayBeOutdated() && (quorum.isAmple() || isWitnessed()))
                         || (waiver.isActive() && quorum.isMajority() && unopposed && founded));
     }

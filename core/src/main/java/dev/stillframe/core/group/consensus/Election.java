@@ -104,7 +104,7 @@ final class Election {
             }
             case TakeOver _ -> {
                 if (current && role.leader() == from && !member.isAbstaining()) {
-                    campaign();
+                    campaign(false);
                 }
             }
         }
@@ -142,6 +142,13 @@ final class Election {
         become(new Following(member, RaftMember.NOBODY, patienceMicros()));
     }
 
+    /** Ends its term, if the group can surely elect a leader again. */
+    void standAgain() {
+        if (role instanceof Leadership leadership && leadership.isAmplyBacked()) {
+            campaign(false);
+        }
+    }
+
     void force() {
         if (!role.isLoyal()) {
             waiver.order();
@@ -169,7 +176,7 @@ final class Election {
         }
         if (role instanceof Campaign campaign && campaign.isWon()) {
             if (campaign.isPreVote()) {
-                campaign();
+                campaign(campaign.mayLoseEntries());
             } else {
                 become(new Leadership(member, waiver.isActive()));
             }
@@ -237,10 +244,10 @@ final class Election {
         member.send(candidate, new Ballot(member.term(), campaign, member.standing(), granted));
     }
 
-    private void campaign() {
+    private void campaign(boolean leaps) {
         fruitlessCampaigns++;
         owedBallot = RaftMember.NOBODY;
-        become(Campaign.forVotes(member, waiver, patienceMicros()));
+        become(Campaign.forVotes(member, waiver, leaps, patienceMicros()));
     }
 
     private void postponeCampaign(long waitMicros) {

@@ -75,6 +75,15 @@ final class Leadership implements Role {
 
     @Override
     public boolean hasExpired() {
+        return handover.hasGivenUp()
+                || (member.nowMicros() - electedMicros >= Timing.QUORUM_MICROS && !suffices(alive()));
+    }
+
+    boolean isAmplyBacked() {
+        return alive().isAmple();
+    }
+
+    private Quorum alive() {
         Quorum alive = new Quorum(member.voting());
         alive.add(member.self, member.standing());
         for (Progress follower : followers) {
@@ -82,8 +91,7 @@ final class Leadership implements Role {
                 alive.add(follower.replica, follower.standing());
             }
         }
-        return handover.hasGivenUp()
-                || (member.nowMicros() - electedMicros >= Timing.QUORUM_MICROS && !suffices(alive));
+        return alive;
     }
 
     /** Whether a turn now would do nothing for a follower that has just acknowledged, which a later one would not. */

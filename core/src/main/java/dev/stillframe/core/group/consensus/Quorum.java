@@ -33,6 +33,15 @@ final class Quorum {
         return joined >= majority() || notBlank > majority();
     }
 
+    /** Whether a majority of the replicas may be those that are absent or blank, and have committed what none here holds. */
+    boolean mayHaveForgotten() {
+        return replicas - notBlank >= majority();
+    }
+
+    boolean isAllBlank() {
+        return notBlank == 0;
+    }
+
     boolean isEveryone() {
         return present == replicas;
     }

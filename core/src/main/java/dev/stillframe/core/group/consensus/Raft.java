@@ -34,6 +34,9 @@ public final class Raft {
 
     public static final int EVERY_FOLLOWER = -1;
 
+    /** An election that may lose committed entries leaps this far, over the terms that the lost replicas may have used. */
+    public static final long TERMS_IN_ERA = 1_000_000;
+
     private final Owner owner = Owner.current();
     private final RaftMember member;
     private final Entries entries;
@@ -226,6 +229,12 @@ public final class Raft {
     public void forceElection() {
         member.readClock();
         election.force();
+    }
+
+    /** As the leader, asks for the next term at once. It does nothing while too few replicas have joined to elect it. */
+    public void standAgain() {
+        member.readClock();
+        election.standAgain();
     }
 
     /** Hears that a running peer has answered. It sent its epoch first, so a sole replica need listen for no other. */

@@ -43,7 +43,8 @@ public final class StateKeys {
         RESHARDS,
         MERGED_QUEUES,
         SKEW,
-        RESERVATION;
+        RESERVATION,
+        SETBACK;
 
         /** The start of a key in this space. */
         public Encoder key() {

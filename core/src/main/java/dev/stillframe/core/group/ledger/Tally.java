@@ -2,6 +2,7 @@ package dev.stillframe.core.group.ledger;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import java.util.random.RandomGenerator;
 
 /**
  * The replicated numbers that change with nearly every block, kept beside the tree so that an empty block leaves the
@@ -14,6 +15,21 @@ import dev.stillframe.core.base.wire.Encoder;
  */
 public record Tally(long wallMicros, long runningMicros, long keyBytes, long ids) {
     static final Tally ZERO = new Tally(0, 0, 0, 0);
+
+    /** Ids from counts below this are under 2^53, so that every reader of JSON takes them exactly. */
+    private static final long EXACT_COUNTS = 1L << 43;
+
+    /** Ids from counts below this are positive. */
+    private static final long ALL_COUNTS = 1L << 53;
+
+    /** With less room than this for exact ids, being unique matters more. */
+    private static final long LEAST_ROOM = 1L << 41;
+
+    /** A count beyond all that a lost history can have reached from this one, by a random part of the room that is left. */
+    public static long leapOfIds(long count, RandomGenerator random) {
+        long longest = EXACT_COUNTS - count >= LEAST_ROOM ? (EXACT_COUNTS - count) / 4 : (ALL_COUNTS - count) / 64;
+        return count + random.nextLong(longest / 8, longest);
+    }
 
     static Tally read(Decoder in) {
         return new Tally(in.i64(), in.varint(), in.varint(), in.varint());

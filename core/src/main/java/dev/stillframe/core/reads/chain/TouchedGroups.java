@@ -2,6 +2,7 @@ package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
@@ -178,6 +179,9 @@ final class TouchedGroups {
         }
         if (!heights.add(group, state.height())) {
             throw new IllegalStateException("one frame has two heights of " + Topology.groupName(group));
+        }
+        if (state.catalog().isApart()) {
+            chain.refuse(Deployment.whileApart(group));
         }
         return state.catalog();
     }

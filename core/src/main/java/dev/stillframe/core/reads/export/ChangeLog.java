@@ -181,6 +181,10 @@ final class ChangeLog {
         if (next == null && !catalogs.lacksJarOf(row)) {
             return false;
         }
+        if (code != null && code.isApart()) {
+            // Followers may hold changes that the group has lost.
+            tables = Map.of();
+        }
         Map<String, TableLog> kept = new LinkedHashMap<>();
         owners = new HashMap<>();
         for (Placement release : next == null ? List.<Placement>of() : next.placements()) {

@@ -72,6 +72,7 @@ public final class ExportServer {
         TableLog table = log.askFor(ask.service(), ask.table());
         Page page = ask.page();
         if (code == null
+                || code.isApart()
                 || log.reached() < ask.frame()
                 || !own.serving().getAsBoolean()
                 || !inTouch.getAsBoolean()
@@ -101,6 +102,8 @@ public final class ExportServer {
         TableType table = code == null ? null : Extract.tableOf(code, ask.service(), ask.table());
         if (code == null) {
             decline(to, ask, catalogs.lacksJarOf(deployment) ? Exported.Outcome.TOO_OLD : Exported.Outcome.NOT_NOW);
+        } else if (code.isApart()) {
+            decline(to, ask, Exported.Outcome.TOO_OLD);
         } else if (table == null) {
             decline(to, ask, Exported.Outcome.ELSEWHERE);
         } else {

@@ -47,4 +47,5 @@ public enum Tag {
     WALL_READING,
     RELAY_SUBSCRIBE,
     RELAYED_BLOCKS,
+    REJOIN,
 }

@@ -3,11 +3,15 @@ package dev.stillframe.core.updates.propose;
 import dev.stillframe.core.across.message.Acknowledgements;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Courier;
+import dev.stillframe.core.across.message.TimerSorting;
 import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.move.Steps;
+import dev.stillframe.core.across.rejoin.Rejoiner;
+import dev.stillframe.core.across.rejoin.Setback;
 import dev.stillframe.core.across.reshard.Resharder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Equipment;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -81,6 +85,7 @@ public final class Proposer {
     private final Mail mail;
     private final Mover mover;
     private final Resharder resharder;
+    private final Rejoiner rejoiner;
     private final JobQueue chores = new JobQueue(this::ended);
     private final JobQueue updates = new JobQueue(this::ended);
 
@@ -154,6 +159,7 @@ public final class Proposer {
         var steps = new Steps((after, step, logged) -> turnstile.pass(() -> add(new StepJob(after, step, logged))));
         this.mover = new Mover(node, ledger, parts.leaders(), steps, hold, leading.courier()::rearranged);
         this.resharder = new Resharder(node, ledger, parts.catalogs(), parts.leaders(), steps);
+        this.rejoiner = new Rejoiner(node, ledger, raft, parts.catalogs(), parts.leaders(), steps);
     }
 
     public Replies replies() {
@@ -175,6 +181,13 @@ public final class Proposer {
             // again.
             return;
         }
+        if (rejoiner.isApart() && needsRejoining(forward.command())) {
+            // One that is not refused waits for the next term, which can look for its receipt.
+            if (!rejoiner.isOver() && !leading.replies().mayHaveRun(ticket)) {
+                leading.replies().refuse(ticket, Deployment.whileApart(node.group()));
+            }
+            return;
+        }
         if (overrunSince != 0
                 && (node.load().isSaturated() || node.now() - overrunSince >= OVERRUN_MICROS)
                 && forward.command() instanceof Command.Call
@@ -190,6 +203,22 @@ public final class Proposer {
         }
         leading.backlog().add(bytes);
         turnstile.pass(() -> add(jobFor(ticket)));
+    }
+
+    /** A group that is apart may need a deployment to rejoin, and the cluster may need a change of its nodes. */
+    private static boolean needsRejoining(Command command) {
+        return switch (command) {
+            case Command.Call _,
+                    Command.Recall _,
+                    Command.Messages _,
+                    Command.Drop _,
+                    Command.MoveShard _,
+                    Command.RetireGroup _,
+                    Command.WriteOff _,
+                    Command.DescribeShards _,
+                    Command.ReshardService _ -> true;
+            default -> false;
+        };
     }
 
     private Job jobFor(Ticket ticket) {
@@ -252,6 +281,10 @@ public final class Proposer {
         };
     }
 
+    public Rejoiner rejoiner() {
+        return rejoiner;
+    }
+
     public Resharder resharder() {
         return resharder;
     }
@@ -278,12 +311,23 @@ public final class Proposer {
         if (turnstile.isLent()) {
             return;
         }
-        mail.turn();
+        if (!rejoiner.isApart()) {
+            mail.turn();
+        }
         for (Cut spoilt : pipeline.takeSpoilt()) {
             spoilt.discarded();
             news = true;
         }
         AppliedBlock tip = pipeline.tip();
+        if (rejoiner.isApart() && Setback.isUnnoticed(tip.state(), raft.term(), node.topology())) {
+            if (canPropose()) {
+                notice(tip);
+            }
+            return;
+        }
+        if (rejoiner.isApart() && jobCount() == 0 && TimerSorting.of(tip.state()) != null) {
+            add(new TimerJob(leading));
+        }
         long tick = tick();
         boolean sealDue =
                 leading.seals().wanted() > tip.stamp() || tick / Seals.IDLE_MICROS > tip.stamp() / Seals.IDLE_MICROS;
@@ -295,6 +339,16 @@ public final class Proposer {
         } else if (!early.isEmpty() && tip.height() == ledger.certified().height()) {
             startReads(tip);
         }
+    }
+
+    /** This block has the next stamp of all, so that no frame from after the loss shows the state without its mark. */
+    private void notice(AppliedBlock tip) {
+        Cut cut = new Cut(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
+        Setback.notice(cut.writes(), raft.term(), node.clock().now());
+        cut.want();
+        cut.finish();
+        conclude(cut, Map.of());
+        pipeline.advance();
     }
 
     /** The last block is now a frame that the early updates may read at, so the next can hold them already. */
@@ -322,9 +376,12 @@ public final class Proposer {
         leading.replies().turn(hold, ownSeal);
         leading.seals().turn();
         leading.acknowledgements().turn(ownSeal);
-        mover.turn();
-        resharder.turn();
-        leading.courier().turn();
+        if (!rejoiner.isApart()) {
+            mover.turn();
+            resharder.turn();
+            leading.courier().turn();
+        }
+        rejoiner.turn();
         boolean busy = jobCount() > 0
                 || leading.seals().wanted() > ledger.tip().stamp()
                 || leading.replies().heldCount() > 0;
@@ -344,6 +401,9 @@ public final class Proposer {
     }
 
     public Stream<String> warnings() {
+        if (rejoiner.isApart()) {
+            return Stream.of(rejoiner.describe());
+        }
         return Stream.of(mover.warnings(), resharder.warnings(), mail.warnings())
                 .flatMap(Function.identity());
     }
@@ -353,6 +413,7 @@ public final class Proposer {
         gauge.accept("unlogged_blocks", (long) pipeline.size());
         gauge.accept("held_replies", (long) leading.replies().heldCount());
         gauge.accept("moving_shards", (long) mover.count());
+        gauge.accept("apart", rejoiner.isApart() ? 1L : 0L);
         mail.gauges(gauge);
     }
 

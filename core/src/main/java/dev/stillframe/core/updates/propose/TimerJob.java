@@ -77,7 +77,7 @@ final class TimerJob implements Job {
         Reshard reshard = cut.reshard();
         var due = new Timer.Place(cut.timerMicros(), Long.MAX_VALUE);
         for (String shard : shards) {
-            if (!cut.isFull() && (reshard == null || !reshard.holds(shard))) {
+            if (!cut.isFull() && !cut.run().catalog().isApart() && (reshard == null || !reshard.holds(shard))) {
                 Timer.Place until = sorting != null && sorting.covers(shard) ? due.orEarlier(sorting.next()) : due;
                 if (!backlogs.computeIfAbsent(shard, _ -> new DueTimers(leading, shard))
                         .send(cut, until)) {

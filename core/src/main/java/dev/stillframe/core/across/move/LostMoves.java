@@ -1,0 +1,46 @@
+package dev.stillframe.core.across.move;
+
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.function.Predicate;
+
+/** What a group does about its moves when its history has gone back, and it cannot tell how far they had come. */
+public final class LostMoves {
+    private LostMoves() {}
+
+    /**
+     * Gives up a move, or deletes some of the rows that one has left, and returns false if there was no need. The target of a
+     * departure then hears that it is gone, and the source of an arrival offers it again.
+     *
+     * @param heldElsewhere whether another group names a shard as its own
+     */
+    public static boolean clear(Steps.Edit edit, Node node, Predicate<String> heldElsewhere) {
+        for (Move move : Move.all(edit.state())) {
+            boolean claimed = move.phase() == Move.Phase.CLAIMED;
+            if (move.isDeparture() || (claimed && !heldElsewhere.test(move.shard()))) {
+                move.forget(edit.state());
+                return true;
+            }
+            if (!claimed) {
+                Mover.purge(node, move.in(Move.Phase.PURGING), edit);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Marks the rows of a shard that has left in the lost entries, for {@link #clear} to delete. */
+    public static void evict(WritableRows state, Shard shard, Homes.Home home) {
+        new Move(
+                        shard.name(),
+                        0,
+                        Move.Phase.PURGING,
+                        home.group(),
+                        home.epoch(),
+                        Move.tablesOf(shard),
+                        Bookmark.start(0))
+                .store(state);
+    }
+}

@@ -1,0 +1,88 @@
+package dev.stillframe.core.across.rejoin;
+
+import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
+import dev.stillframe.core.group.catalog.Homes.Home;
+import dev.stillframe.core.group.catalog.Shard;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a shard belongs to a group that is apart. The other groups did not all answer at one moment. */
+final class Ownership {
+    private final Shard shard;
+    private final int self;
+    private final Home own;
+    private final Collection<Ties> others;
+
+    /** {@code shard} is as the group itself has it. */
+    Ownership(Shard shard, int self, Collection<Ties> others) {
+        this.shard = shard;
+        this.self = self;
+        this.own = new Home(shard.group(), shard.placement().homes().epochOf(shard.name()));
+        this.others = others;
+    }
+
+    boolean isClaimedElsewhere() {
+        return !claimants().isEmpty();
+    }
+
+    boolean isSettledAs(Home home) {
+        return own.equals(home);
+    }
+
+    /** Where the group must have it, or null if the others must be asked again. */
+    @Nullable
+    Home home() {
+        Home latest = Stream.concat(Stream.of(own), others.stream().map(this::homeIn))
+                .max(Comparator.comparingLong(Home::epoch).thenComparing(home -> home.group() == self))
+                .orElseThrow();
+        return own.group() == self ? whileHeld(latest) : whileNotHeld(latest);
+    }
+
+    private @Nullable Home whileHeld(Home latest) {
+        for (Ties rival : claimants()) {
+            long epoch = homeIn(rival).epoch();
+            if (epoch > own.epoch() || (epoch == own.epoch() && (!rival.isApart() || rival.group() < self))) {
+                return homeIn(rival);
+            }
+        }
+        if (latest.group() == self) {
+            return latest;
+        }
+        // If the group that took it has lost that too, the only rows are here.
+        return others.stream().anyMatch(ties -> ties.group() == latest.group() && ties.isApart())
+                ? new Home(self, latest.epoch() + 1)
+                : null;
+    }
+
+    private @Nullable Home whileNotHeld(Home latest) {
+        List<Ties> claimants = claimants();
+        if (claimants.isEmpty()) {
+            // It came here in the lost entries, and so did its rows. Or else it is on its way between two others.
+            return latest.group() == self ? latest : null;
+        }
+        if (claimants.stream().allMatch(ties -> ties.isApart() && homeIn(ties).epoch() < latest.epoch())) {
+            return null;
+        }
+        // A source that has not let go yet offers it again.
+        Home held = claimants.stream()
+                .map(this::homeIn)
+                .max(Comparator.comparingLong(Home::epoch))
+                .orElseThrow();
+        return held.epoch() >= own.epoch() ? held : own;
+    }
+
+    private List<Ties> claimants() {
+        return others.stream()
+                .filter(ties -> homeIn(ties).group() == ties.group())
+                .toList();
+    }
+
+    private Home homeIn(Ties ties) {
+        return new Home(
+                ties.homes().groupOf(shard.name(), shard.firstGroup()),
+                ties.homes().epochOf(shard.name()));
+    }
+}

@@ -1,0 +1,152 @@
+package dev.stillframe.core.across.rejoin;
+
+import dev.stillframe.core.across.move.Mover;
+import dev.stillframe.core.across.move.Steps;
+import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
+import dev.stillframe.core.across.reshard.LostReshardings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.consensus.Raft;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term's part in bringing a group back after a {@link Setback}, as that group or as another. A term is either apart
+ * from beginning to end or not at all, and other groups answer only in a term that began after the setback. So nothing that
+ * a leader holds in memory, such as an inbox or a move's last word, can have come of the lost entries.
+ */
+public final class Rejoiner {
+    private static final long ASK_AGAIN_MICROS = 300_000;
+
+    private final Node node;
+    private final Ledger ledger;
+    private final Raft raft;
+    private final Catalogs catalogs;
+    private final Leaders leaders;
+    private final Steps steps;
+    private final LostReshardings reshardings;
+    private final long term;
+    private final long begunAt;
+    private final boolean apart;
+    private final Map<Integer, Ties> answers = new TreeMap<>();
+    private long askAt;
+    private long seenHeight = -1;
+    private @Nullable String obstacle;
+
+    public Rejoiner(Node node, Ledger ledger, Raft raft, Catalogs catalogs, Leaders leaders, Steps steps) {
+        this.node = node;
+        this.ledger = ledger;
+        this.raft = raft;
+        this.catalogs = catalogs;
+        this.leaders = leaders;
+        this.steps = steps;
+        this.reshardings = new LostReshardings(node, ledger, catalogs, leaders, steps);
+        this.term = raft.term();
+        this.begunAt = node.clock().now();
+        this.apart = Setback.keepsApart(ledger.certified(), node.topology());
+    }
+
+    /** Whether this term must take no update, message, move or resharding. */
+    public boolean isApart() {
+        return apart;
+    }
+
+    /** Whether this term is about to end, so that the next can serve. */
+    public boolean isOver() {
+        return apart != Setback.keepsApart(ledger.certified(), node.topology());
+    }
+
+    public void receive(int from, RejoinNote note) {
+        AppliedBlock certified = ledger.certified();
+        switch (note) {
+            case RejoinNote.Question question when begunAt < question.noticedAt() -> raft.standAgain();
+            case RejoinNote.Question question -> {
+                if (!Setback.isUnnoticed(certified.state(), term, node.topology())) {
+                    long ids = certified.header().tally().ids();
+                    node.send(from, Ties.of(question.noticedAt(), node.group(), certified.state(), ids));
+                }
+            }
+            case Ties ties -> {
+                if (apart && ties.noticedAt() == Setback.of(certified.state()).noticedAt()) {
+                    answers.put(ties.group(), ties);
+                    seenHeight = -1;
+                }
+            }
+        }
+    }
+
+    public void turn() {
+        if (isOver()) {
+            raft.standAgain();
+            return;
+        }
+        if (!apart || Setback.isUnnoticed(ledger.certified().state(), term, node.topology())) {
+            return;
+        }
+        boolean due = node.timers().isDue(askAt);
+        if (due) {
+            askAt = node.now() + ASK_AGAIN_MICROS;
+            node.timers().wakeAt(askAt);
+            var question = new RejoinNote.Question(
+                    Setback.of(ledger.certified().state()).noticedAt());
+            silentGroups().forEach(group -> Mover.tell(node, leaders, group, question));
+        }
+        if (due || seenHeight != ledger.certified().height()) {
+            seenHeight = ledger.certified().height();
+            if (!reshardings.pursue() && silentGroups().isEmpty()) {
+                steps.take("rejoining", 0, this::square);
+            }
+        }
+    }
+
+    /** Why a group that is apart does not serve, and what an operator can do about it. */
+    public String describe() {
+        String reason = reshardings.problem() != null ? reshardings.problem() : obstacle;
+        if (reason == null && !silentGroups().isEmpty()) {
+            reason = "it waits to hear from the leader of "
+                    + silentGroups().stream().map(Topology::groupName).collect(Collectors.joining(", "));
+        }
+        return Topology.groupName(node.group())
+                + " may have lost updates with its majority, and serves again once it agrees with the other groups"
+                + (reason == null ? "" : "; " + reason);
+    }
+
+    private void square(Steps.Edit edit) {
+        Rows state = edit.state();
+        Catalog catalog = catalogs.of(state);
+        if (catalog == null
+                || !silentGroups().isEmpty()
+                || LostReshardings.isUnderWay(state)
+                || !Deployment.of(state.get(Deployment.key())).apart()) {
+            return;
+        }
+        List<Ties> others = node.topology().groupNumbers().stream()
+                .filter(group -> group != node.group())
+                .map(group -> Objects.requireNonNull(answers.get(group)))
+                .toList();
+        try {
+            new Squaring(node, edit, catalog, ledger.tip().header().tally().ids(), others).advance(reshardings);
+            obstacle = null;
+        } catch (Squaring.Obstacle e) {
+            obstacle = e.getMessage();
+            answers.clear();
+        }
+    }
+
+    private List<Integer> silentGroups() {
+        return node.topology().groupNumbers().stream()
+                .filter(group -> group != node.group() && !answers.containsKey(group))
+                .toList();
+    }
+}

@@ -1,0 +1,65 @@
+package dev.stillframe.core.across.rejoin;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.consensus.Raft;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+
+/**
+ * A group's row about its last election that may have lost entries. Such an election leaps to a new era of terms, so every
+ * later leader can tell that there was one, even if its winner wrote nothing.
+ *
+ * @param noticedAt on the cluster clock. The replicas that were lost have said nothing since
+ */
+public record Setback(long era, long noticedAt) {
+    /** Whether a group must keep to itself at a certified block. */
+    public static boolean keepsApart(AppliedBlock block, Topology topology) {
+        long term = block.header().term();
+        return eraOf(term) > 0
+                && (isUnnoticed(block.state(), term, topology)
+                        || Deployment.of(block.state().get(Deployment.key())).apart());
+    }
+
+    public static boolean isUnnoticed(Rows state, long term, Topology topology) {
+        return topology.version() >= Version.THIRD && eraOf(term) != of(state).era();
+    }
+
+    public static void notice(WritableRows state, long term, long now) {
+        state.put(key(), new Encoder().varint(eraOf(term)).i64(now).toBytes());
+        setApart(state, true);
+    }
+
+    /** For a state that begins a new group, whose terms start from 0. */
+    public static void forget(WritableRows state) {
+        state.delete(key());
+    }
+
+    static void setApart(WritableRows state, boolean apart) {
+        state.put(
+                Deployment.key(),
+                Deployment.of(state.get(Deployment.key())).apart(apart).toBytes());
+    }
+
+    static Setback of(Rows state) {
+        byte[] row = state.get(key());
+        if (row == null) {
+            return new Setback(0, 0);
+        }
+        Decoder in = new Decoder(row);
+        return new Setback(in.varint(), in.i64());
+    }
+
+    private static long eraOf(long term) {
+        return term / Raft.TERMS_IN_ERA;
+    }
+
+    private static byte[] key() {
+        return StateKeys.Space.SETBACK.key().toBytes();
+    }
+}

@@ -1,0 +1,167 @@
+package dev.stillframe.core.across.rejoin;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.MergedQueues;
+import dev.stillframe.core.across.move.LostMoves;
+import dev.stillframe.core.across.move.Steps;
+import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
+import dev.stillframe.core.across.reshard.LostReshardings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Tally;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** One block's work to make a group's state agree with the other groups' {@link Ties}. Only this group's state changes. */
+final class Squaring {
+    /** It cannot go on with the answers that it has. The message says what it waits for. */
+    static final class Obstacle extends Exception {
+        private static final long serialVersionUID = 1;
+
+        Obstacle(String message) {
+            super(message, null, false, false);
+        }
+    }
+
+    private final Node node;
+    private final Steps.Edit edit;
+    private final Catalog catalog;
+    private final Ties own;
+    private final Collection<Ties> others;
+
+    Squaring(Node node, Steps.Edit edit, Catalog catalog, long ids, Collection<Ties> others) {
+        this.node = node;
+        this.edit = edit;
+        this.catalog = catalog;
+        this.own = Ties.of(0, node.group(), edit.state(), ids);
+        this.others = others;
+    }
+
+    /** Does the first thing that is left to do. The last of them ends the group's time apart. */
+    void advance(LostReshardings reshardings) throws Obstacle {
+        if (LostMoves.clear(edit, node, this::isClaimedElsewhere)) {
+            return;
+        }
+        requireSameReleases();
+        if (beginResharding(reshardings) || placeShards()) {
+            return;
+        }
+        raiseCounts();
+        if (!catalog.placements().isEmpty()) {
+            long ids = all().mapToLong(Ties::ids).max().orElseThrow();
+            edit.raiseIds(Tally.leapOfIds(ids, node.host().random()));
+        }
+        Setback.setApart(edit.state(), false);
+    }
+
+    private boolean isClaimedElsewhere(String name) {
+        return catalog.shards().stream()
+                .anyMatch(shard ->
+                        shard.name().equals(name) && new Ownership(shard, node.group(), others).isClaimedElsewhere());
+    }
+
+    /** Groups differ after a deployment that stopped halfway too, so it is enough to run what one other does. */
+    private void requireSameReleases() throws Obstacle {
+        List<Ties> whole = others.stream().filter(ties -> !ties.isApart()).toList();
+        if (!others.isEmpty()
+                && (whole.isEmpty() ? others : whole)
+                        .stream()
+                                .noneMatch(ties -> ties.deployment()
+                                        .releases()
+                                        .equals(own.deployment().releases()))) {
+            throw new Obstacle("it has lost a deployment: `stillframe deploy` each application's present jar again");
+        }
+    }
+
+    private boolean beginResharding(LostReshardings reshardings) throws Obstacle {
+        for (Ties ties : others) {
+            for (Map.Entry<String, Homes.Count> count : ties.homes().resharded().entrySet()) {
+                String service = count.getKey();
+                if (count.getValue().generation() > own.homes().generationOf(service)) {
+                    String obstacle = reshardings.begin(edit.state(), catalog, service, count.getValue());
+                    if (obstacle != null) {
+                        throw new Obstacle(obstacle);
+                    }
+                    return true;
+                }
+            }
+        }
+        for (Ties ties : others) {
+            if (ties.isApart() && !ties.homes().resharded().equals(own.homes().resharded())) {
+                throw new Obstacle("it waits for " + Topology.groupName(ties.group()) + " to repeat a resharding");
+            }
+        }
+        return false;
+    }
+
+    private boolean placeShards() throws Obstacle {
+        SortedMap<String, Homes.Home> homes = new TreeMap<>(own.homes().moved());
+        String unsettled = null;
+        for (Shard shard : catalog.shards()) {
+            var ownership = new Ownership(shard, node.group(), others);
+            Homes.Home home = ownership.home();
+            if (home == null) {
+                unsettled = shard.name();
+            } else if (!ownership.isSettledAs(home)) {
+                homes.put(shard.name(), home);
+                if (shard.group() == node.group() && home.group() != node.group()) {
+                    LostMoves.evict(edit.state(), shard, home);
+                }
+            }
+        }
+        if (!homes.equals(own.homes().moved())) {
+            edit.place(new Homes(homes, own.homes().resharded()));
+            return true;
+        }
+        if (unsettled != null) {
+            throw new Obstacle("it waits for the other groups to agree on where " + unsettled + " lies");
+        }
+        return false;
+    }
+
+    /** A sender numbers its next message after all that were handled, and a receiver waits for none that is gone. */
+    private void raiseCounts() {
+        Map<Channel, Long> pruned = new LinkedHashMap<>();
+        all().forEach(ties -> ties.pruned().forEach((channel, last) -> pruned.merge(channel, last, Math::max)));
+        Map<Channel, Long> handled = new LinkedHashMap<>(pruned);
+        all().forEach(ties -> ties.received().forEach((channel, last) -> handled.merge(channel, last, Math::max)));
+        Map<String, Integer> removed = homesOfRemoved();
+        handled.forEach((channel, last) -> raise(true, channel, last, removed));
+        pruned.forEach((channel, last) -> raise(false, channel, last, removed));
+    }
+
+    private void raise(boolean sends, Channel channel, long last, Map<String, Integer> removed) {
+        String shard = sends ? channel.from() : channel.to();
+        String keeper =
+                MergedQueues.heirOf(own.homes(), name -> catalog.isShard(name) || removed.containsKey(name), shard);
+        if (catalog.groupOf(keeper, removed.getOrDefault(keeper, Topology.NO_GROUP)) == node.group()) {
+            MergedQueues.raise(edit.state(), sends, channel, keeper.equals(shard) ? null : keeper, last);
+        }
+    }
+
+    /** Where the shards of removed services were first placed. Their messages are still counted. */
+    private Map<String, Integer> homesOfRemoved() {
+        Map<String, Integer> homes = new HashMap<>();
+        all().flatMap(ties -> ties.removed().stream()).forEach(service -> {
+            for (int index = 0; index < service.shards().size(); index++) {
+                homes.put(
+                        service.shards().get(index),
+                        (service.firstGroup() + index) % node.topology().foundingGroups());
+            }
+        });
+        return homes;
+    }
+
+    private Stream<Ties> all() {
+        return Stream.concat(Stream.of(own), others.stream());
+    }
+}

@@ -1,0 +1,90 @@
+package dev.stillframe.core.across.reshard;
+
+import dev.stillframe.core.across.move.Bookmark;
+import dev.stillframe.core.across.move.Steps;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One term's work in a group whose history has gone back: it undoes an open resharding, and repeats alone those that it lost. */
+public final class LostReshardings {
+    private final Node node;
+    private final Ledger ledger;
+    private final Participant participant;
+
+    /** What this term has begun. Any other that is undecided is undone. */
+    private @Nullable Plan repeated;
+
+    public LostReshardings(Node node, Ledger ledger, Catalogs catalogs, Leaders leaders, Steps steps) {
+        this.node = node;
+        this.ledger = ledger;
+        this.participant = new Participant(node, ledger, catalogs, leaders, steps);
+    }
+
+    public static boolean isUnderWay(Rows state) {
+        return Reshard.of(state) != null;
+    }
+
+    /** Takes the certified state's resharding a step toward its end, and returns false if there is none. */
+    public boolean pursue() {
+        Reshard own = Reshard.of(ledger.certified().state());
+        if (own == null) {
+            return false;
+        }
+        boolean wanted = own.plan().equals(repeated);
+        if (own.isDecided() || (wanted && own.phase() != Reshard.Phase.SEALED)) {
+            participant.pursue(own);
+        } else {
+            participant.decide(own, wanted, 0);
+        }
+        return true;
+    }
+
+    public @Nullable String problem() {
+        return participant.problem() == null ? null : "it cannot repeat a resharding, since " + participant.problem();
+    }
+
+    /** Begins to sort this group's rows into the shards that the other groups have, or says why it cannot. */
+    public @Nullable String begin(WritableRows state, Catalog catalog, String service, Homes.Count count) {
+        List<Shard> shards = catalog.service(service);
+        if (shards == null) {
+            return "it has lost a resharding of " + service + ": `stillframe deploy` a version that has that service";
+        }
+        int next = count.shards();
+        // Several steps may be lost. A split and then a merge lead from any number to any other.
+        while (Math.max(next, shards.size()) % Math.min(next, shards.size()) != 0) {
+            next += count.shards();
+        }
+        if (next > Homes.MOST_SHARDS) {
+            return "it has lost more reshardings of " + service + " than it can repeat: `stillframe restore` a backup";
+        }
+        List<Integer> holders =
+                new ArrayList<>(shards.stream().map(Shard::group).toList());
+        for (Shard shard : shards) {
+            if (shard.group() == node.group()) {
+                // Whatever it merges into is here until another group is found to have that.
+                holders.set(shard.index() % next, node.group());
+            }
+        }
+        long id = next == count.shards() ? count.generation() : count.generation() - 1;
+        var plan = new Plan(service, id, next, holders, List.of(node.group()));
+        new Reshard(
+                        plan,
+                        Reshard.Phase.FROZEN,
+                        0,
+                        participant.sorterOf(catalog, plan).oldTables(),
+                        Bookmark.start(id))
+                .store(state);
+        repeated = plan;
+        return null;
+    }
+}

@@ -1,0 +1,279 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.host.MemoryDisk;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedCluster;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A group loses two of its three disks, and the third is behind. Nothing that is confirmed afterwards may be lost. */
+class LostMajorityTest {
+    private static final String SOURCE = """
+            @Application(name = "shop", services = {Orders.class, Stock.class, Audit.class, Counts.class}) class Shop {}
+            @Service(name = "orders") class Orders {
+                static final Table<Integer, Boolean> SENT = Table.of("sent", Integer.class, Boolean.class);
+                @Exposed public static void send(Update cx, int n) { cx.put(SENT, n, true); cx.send(Stock::take, n); }
+                @Exposed public static void count(Update cx, int key) { cx.send(Counts::add, key); }
+                @Exposed public static long id(Update cx) { return cx.newId(); }
+                @Exposed public static int version(Read cx) { return %d; }
+            }
+            @Service(name = "stock") class Stock {
+                static final Table<Integer, Boolean> GOT = Table.of("got", Integer.class, Boolean.class);
+                public static void take(Update cx, int n) { cx.put(GOT, n, true); }
+                @Exposed public static List<Integer> got(Read cx) { return cx.scan(GOT, null, null, 100).stream().map(Row::key).toList(); }
+            }
+            @Service(name = "audit") class Audit {
+                static final Table<Boolean, Integer> ALL = Table.of("all", Boolean.class, Integer.class);
+                @Exposed public static int add(Update cx) { int n = cx.get(ALL, true).orElse(0) + 1; cx.put(ALL, true, n); return n; }
+                @Exposed public static int get(Read cx) { return cx.get(ALL, true).orElse(0); }
+            }
+            @Service(name = "counts", shards = 2) class Counts {
+                static final Table<Integer, Integer> N = Table.of("n", Integer.class, Integer.class).shardedByKey();
+                @Exposed public static void add(Update cx, @ShardKey int key) { cx.put(N, key, cx.get(N, key).orElse(0) + 1); }
+                @Exposed public static void later(Update cx, @ShardKey int key) { cx.sendAt(cx.now().plusSeconds(40), Counts::add, key); }
+                @Exposed public static int get(Read cx, @ShardKey int key) { return cx.get(N, key).orElse(0); }
+            }
+            """;
+    private static final byte[] JAR = TestJars.compile(SOURCE.formatted(1));
+    private static final int KEYS = 12;
+
+    /** It is in g2, which holds only audit, and which few tests harm. */
+    private static final int CALLER = 6;
+
+    /** g0 has orders and counts-0, and g1 has stock and counts-1. */
+    private final Stage stage = new Stage(JAR, 3);
+
+    private final SimulatedCluster cluster = stage.cluster;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSendersNewMessagesAreNotTakenForThoseThatItLost(boolean forced) {
+        send(1);
+        lose(() -> send(2, 3, 4), 0);
+        if (forced) {
+            force(0);
+        }
+        startAll();
+
+        send(11, 12);
+
+        assertThat(fresh(CALLER, "stock.got", "{}")).isEqualTo("[1,2,3,4,11,12]");
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void aReceiverGoesOnAfterTheMessagesThatItLost() {
+        send(1);
+        lose(() -> send(2, 3), 1);
+        send(4);
+        force(1);
+        startAll();
+
+        send(11);
+
+        assertThat(fresh(CALLER, "stock.got", "{}")).isEqualTo("[1,4,11]");
+        assertThat(stage.warnings()).isEmpty();
+    }
+
+    @Test
+    void aShardThatLeftStaysWhereItWentAndBringsNoOldRowBack() {
+        update("audit.add", "{}");
+        lose(() -> move("audit", 2, 0), 2);
+        assertThat(stage.update(0, "audit.add", "{}").outcome()).isEqualTo("2");
+        force(2);
+        startAll();
+
+        assertOneCounter(2);
+        move("audit", 0, 2);
+        assertOneCounter(11);
+    }
+
+    @Test
+    void aShardThatArrivedIsServedThoughItsRowsAreLost() {
+        send(1);
+        lose(() -> move("stock", 1, 0), 0);
+        force(0);
+        startAll();
+
+        send(11);
+
+        assertThat(fresh(CALLER, "stock.got", "{}")).isEqualTo("[11]");
+    }
+
+    @Test
+    void aShardKeepsItsRowsIfBothEndsOfItsMoveHaveLostIt() {
+        send(1);
+        lose(() -> move("stock", 1, 0), 0, 1);
+        startAll();
+
+        send(11);
+
+        assertThat(fresh(CALLER, "stock.got", "{}")).isEqualTo("[1,11]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 4, 4", "1, 4, 4", "0, 4, 8", "1, 4, 2"})
+    void aLostReshardingIsRepeated(int group, int first, int second) {
+        forEachKey("orders.count");
+        forEachKey("counts.later");
+        lose(() -> List.of(first, second).forEach(this::reshard), group);
+        force(group);
+        startAll();
+
+        forEachKey("orders.count");
+        stage.runFor(40_000);
+
+        assertThat(IntStream.range(0, KEYS).mapToObj(key -> fresh(CALLER, "counts.get", key)))
+                .containsOnly("3");
+        assertThat(stage.warnings()).isEmpty();
+    }
+
+    @Test
+    void aGroupThatLostADeploymentRefusesCallsUntilItIsGivenThatAgain() {
+        byte[] second = TestJars.compile(SOURCE.formatted(2));
+        lose(() -> cluster.deploy(second, 1), 0);
+        force(0);
+        stage.runFor(5_000);
+
+        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("`stillframe deploy` each application"));
+        assertThat(stage.update(CALLER, "orders.send", 1).message()).contains("g0 lost its majority");
+        assertThat(List.of(1, CALLER))
+                .allSatisfy(
+                        node -> assertThat(fresh(node, "orders.version", "{}")).isEqualTo("unavailable"));
+        update("audit.add", "{}");
+
+        assertThat(cluster.tryDeploy(CALLER, second, 1)).isInstanceOf(Answer.class);
+        startAll();
+        assertThat(fresh(CALLER, "orders.version", "{}")).isEqualTo("2");
+    }
+
+    @Test
+    void noIdIsIssuedAgain() {
+        long[] lost = new long[1];
+        lose(() -> lost[0] = update("orders.id", "{}").asLong(), 0);
+        force(0);
+        startAll();
+
+        assertThat(update("orders.id", "{}").asLong()).isGreaterThan(lost[0]);
+    }
+
+    @Test
+    void aFollowerThatHoldsLostRowsIsToldToBeginAgain() {
+        String[] token = new String[1];
+        lose(
+                () -> {
+                    send(1);
+                    token[0] = changesSince(null).body().get("token").asText();
+                },
+                0);
+        force(0);
+        startAll();
+
+        assertThat(changesSince(token[0]).code()).isEqualTo("bad_token");
+        String anew = changesSince(null).body().get("token").asText();
+        send(2);
+        assertThat(changesSince(anew).body().get("changes")).hasSize(1);
+    }
+
+    /** It must be ready before the others hear of it, so they cannot be asked. */
+    @Test
+    void aNewGroupOnEmptyDisksDoesNotWaitForTheOthers() {
+        List<Machine> added = cluster.begin(NextEpoch.addGroups(cluster.topology(), 1));
+        for (Machine machine : added) {
+            machine.drive().insert(new MemoryDisk());
+            machine.start();
+        }
+        stage.runFor(2_000);
+
+        added.getFirst().replica().forceElection();
+        stage.runFor(5_000);
+
+        assertThat(added).allMatch(machine -> machine.replica().isReady());
+    }
+
+    private Stage.Reply changesSince(String token) {
+        return stage.export(CALLER, (exports, done) -> exports.changes("orders", "sent", token, done));
+    }
+
+    private void assertOneCounter(int before) {
+        for (int node = 0; node < 9; node++) {
+            assertThat(fresh(node, "audit.get", "{}")).isEqualTo(String.valueOf(before + node));
+            assertThat(stage.update(node, "audit.add", "{}").outcome()).isEqualTo(String.valueOf(before + node + 1));
+        }
+    }
+
+    /** Each group's first replica is down while something is done, and the other two then lose their disks. */
+    private void lose(Runnable work, int... groups) {
+        stage.runFor(1_500);
+        IntStream.of(groups).forEach(group -> cluster.machine(3 * group).kill());
+        stage.runFor(1_500);
+        work.run();
+        stage.runFor(1_500);
+        IntStream.of(groups)
+                .flatMap(group -> IntStream.of(3 * group + 1, 3 * group + 2))
+                .mapToObj(cluster::machine)
+                .forEach(machine -> {
+                    machine.kill();
+                    machine.drive().insert(new MemoryDisk());
+                });
+    }
+
+    private void force(int group) {
+        cluster.machine(3 * group).start();
+        cluster.machine(3 * group + 1).start();
+        stage.runFor(2_000);
+        cluster.machine(3 * group).replica().forceElection();
+        stage.runFor(2_000);
+    }
+
+    private void startAll() {
+        cluster.machines().stream().filter(machine -> !machine.isUp()).forEach(Machine::start);
+        cluster.awaitReady();
+        stage.runFor(1_000);
+    }
+
+    private void move(String shard, int from, int to) {
+        stage.administer(1, from, new Command.MoveShard(shard, to)).body();
+        stage.runFor(2_000);
+    }
+
+    private void reshard(int shards) {
+        stage.administer(CALLER, 0, new Command.ReshardService("counts", shards))
+                .body();
+        stage.runFor(3_000);
+        assertThat(stage.administer(CALLER, 0, new Command.ReshardService("counts", shards))
+                        .body()
+                        .get("stage")
+                        .asText())
+                .isEqualTo("done");
+    }
+
+    private void forEachKey(String call) {
+        IntStream.range(0, KEYS).forEach(key -> update(call, key));
+    }
+
+    private void send(int... numbers) {
+        IntStream.of(numbers).forEach(number -> update("orders.send", number));
+        stage.runFor(1_000);
+    }
+
+    private JsonNode update(String call, Object argument) {
+        return stage.update(CALLER, call, argument).result();
+    }
+
+    private String fresh(int node, String call, Object argument) {
+        return stage.read(node, call, argument, Consistency.FRESH, false).outcome();
+    }
+}
