@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -333,7 +334,7 @@ public final class Submissions {
         // The leader gives up a little sooner, so that its refusal, which is certain, beats this node's doubt.
         long left = submission.deadlineAt - node.now();
         long allowed = left - Math.min(left / 4, RESEND_MICROS);
-        Route route = routeTo(leader);
+        Route route = submission.sends > 0 && submission.sends % 2 == 0 ? detourTo(leader) : routeTo(leader);
         node.outbox()
                 .send(
                         route,
@@ -373,6 +374,18 @@ public final class Submissions {
         rotation = (rotation + 1) % (groups.size() - 1);
         return new Route(
                 target, leaders.node(groups.get((groups.indexOf(node.group()) + 1 + rotation) % groups.size())));
+    }
+
+    /** For a command that has twice had no reply. Only the link between this node and the leader may be down. */
+    private Route detourTo(int leader) {
+        Topology topology = node.topology();
+        List<Integer> others = IntStream.range(0, topology.voting())
+                .mapToObj(replica -> topology.node(topology.groupOf(leader), replica))
+                .filter(other -> other != leader && other != node.self())
+                .toList();
+        return others.isEmpty() || leader == node.self()
+                ? routeTo(leader)
+                : new Route(leader, others.get(node.host().random().nextInt(others.size())));
     }
 
     private int wayBack(Route route) {
