@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
@@ -68,7 +70,9 @@ class FetchedRowsTest {
             }
             """);
 
-    private final Stage stage = new Stage(JAR, 5, Limits.DEFAULTS.with(Limit.ALLOCATION_BYTES, 1 << 20));
+    private static final Limits LIMITS = Limits.DEFAULTS.with(Limit.ALLOCATION_BYTES, 1 << 20);
+
+    private final Stage stage = new Stage(JAR, 5, LIMITS);
     private final Set<Integer> others = stage.cluster.nodes(node -> node < NODE);
 
     @BeforeEach
@@ -143,10 +147,13 @@ class FetchedRowsTest {
 
     @Test
     void aRowCountsAgainstTheBudgetWhereverItCameFromAndThoughItCannotBeDecoded() {
-        stage.update(0, "items.spoil", 1).result();
+        // Only under cluster version 2 can such a row be stored.
+        var old = new Topology(0, Version.FIRST, 5, 3, 3, new Topology(5, 3).seats());
+        var spoilt = new Stage(JAR, old, LIMITS, 256 << 20, 1);
+        spoilt.update(0, "items.spoil", 1).result();
 
         for (int node : new int[] {0, 3, NODE}) {
-            stage.repeat(node, "items.sniff", 1, "over_budget");
+            spoilt.repeat(node, "items.sniff", 1, "over_budget");
         }
     }
 
