@@ -72,6 +72,8 @@ class FallbackBudgetTest {
     @Test
     void p11AVoterStandsInForReadersWithinABudgetAndFollowsFewGroups() {
         reader.kill();
+        // The simulator reports a closed link only by chance, and a reader that is merely silent is waited for 120 ms.
+        stage.cluster.machine(VOTER).replica().linkDown(READER);
 
         List<Stage.Reply> pages = flood(VOTER, "front.page", 2_000);
 

@@ -77,7 +77,9 @@ final class Questions {
         }
         if (unanswered) {
             List<Integer> groups = node.topology().groupNumbers();
-            away = groups.get(node.host().random().nextInt(groups.size()));
+            // In turn, since by chance it could go on missing the one that it can reach.
+            int last = groups.indexOf(away);
+            away = groups.get(last < 0 ? node.host().random().nextInt(groups.size()) : (last + 1) % groups.size());
             awayUntil = node.now() + AWAY_MICROS;
         }
         int hub = horizon.hub();
