@@ -132,7 +132,10 @@ public final class Program {
 
     /** A version that sends no such message any more is not compared, but some may still wait. */
     private boolean mayRefuse(ServiceMethod handler, @Nullable ServiceMethod old) {
-        return old == null || mayRefuse(handler.argument(), old.argument()) || mayRefuse(handler.reply(), old.reply());
+        return old == null
+                || mayRefuse(handler.argument(), old.argument())
+                || mayRefuse(handler.reply(), old.reply())
+                || mayRefuse(handler.result(), old.result());
     }
 
     private static Stream<ServiceMethod> handlersOf(ServiceType service) {

@@ -7,11 +7,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The account of the values that one run finds in unknown fields, and of those that it leaves. Nothing in a new record
- * says which old one it stands for. So a value is in doubt if it is gone, and the run has made any record of its type.
+ * says which old one it stands for. So a value is in doubt if it is gone, and the run has made any record of its type. A copy
+ * elsewhere may be only a history. So it is in doubt too if it has left its row, and such a record has taken no other's place.
  */
 public final class HiddenValues {
     private record Value(Class<?> record, int tag, ByteBuffer bytes) {}
@@ -22,6 +24,12 @@ public final class HiddenValues {
     private final Set<Value> received = new HashSet<>();
     private final Set<Value> left = new HashSet<>();
 
+    /** Those that are no longer in the row or the message where they were. */
+    private final Set<Value> displaced = new HashSet<>();
+
+    private final Set<Class<?>> made = new HashSet<>();
+    private final Set<Class<?>> madeWithoutPlace = new HashSet<>();
+
     /** Notes a row that is deleted or overwritten. */
     public void take(Codec codec, byte @Nullable [] row) {
         forEach(codec, row, value -> taken.merge(value, 1, Integer::sum));
@@ -30,6 +38,26 @@ public final class HiddenValues {
     /** Notes the message that the run uses up. A row may have the same value already. */
     public void receive(Codec codec, byte[] bytes) {
         forEach(codec, bytes, received::add);
+        displaced.addAll(received);
+    }
+
+    /** Notes what has become of a row, which is null if it stays deleted. */
+    public void replace(Codec codec, byte @Nullable [] before, byte @Nullable [] after) {
+        Map<Value, Integer> stayed = new HashMap<>();
+        forEach(codec, after, value -> stayed.merge(value, 1, Integer::sum));
+        forEach(codec, before, value -> {
+            if (stayed.merge(value, -1, Integer::sum) < 0) {
+                displaced.add(value);
+            }
+        });
+    }
+
+    /** @param placed whether it has taken the unknown fields of the record whose place it has */
+    void noteMade(Class<?> record, boolean placed) {
+        made.add(record);
+        if (!placed) {
+            madeWithoutPlace.add(record);
+        }
     }
 
     /** Notes what is stored or sent. */
@@ -40,8 +68,7 @@ public final class HiddenValues {
         });
     }
 
-    /** The tags of the values that are gone from records of some classes. */
-    public Set<Integer> goneFrom(Set<Class<?>> records) {
+    public Set<Integer> doubtfulTags() {
         Set<Value> gone = new HashSet<>(received);
         gone.removeAll(left);
         taken.forEach((value, copies) -> {
@@ -49,8 +76,9 @@ public final class HiddenValues {
                 gone.add(value);
             }
         });
-        return gone.stream()
-                .filter(value -> records.contains(value.record()))
+        return Stream.concat(
+                        gone.stream().filter(value -> made.contains(value.record())),
+                        displaced.stream().filter(value -> madeWithoutPlace.contains(value.record())))
                 .map(Value::tag)
                 .collect(Collectors.toSet());
     }

@@ -6,12 +6,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,30 +50,26 @@ public final class UnknownFields {
      *
      * @param bytes the value as its codec wrote it
      * @param replaced the stored value whose place it takes, if any
+     * @param account is told of the records that the run has made, if one is kept
      */
-    public byte[] restore(Codec codec, @Nullable Object value, byte[] bytes, byte @Nullable [] replaced) {
+    public byte[] restore(
+            Codec codec,
+            @Nullable Object value,
+            byte[] bytes,
+            byte @Nullable [] replaced,
+            @Nullable HiddenValues account) {
         for (; !met && scanned < reads.size(); scanned++) {
             met = holdsUnknown(reads.get(scanned).codec(), reads.get(scanned).bytes());
         }
         StoredValue before = replaced == null ? null : withUnknown(codec, replaced);
-        if (value == null || (!met && before == null)) {
+        if (value == null || (!met && before == null && account == null)) {
             return bytes;
         }
         indexReads();
         var held = new Held(codec, value, StoredValue.of(codec, bytes));
         restoreOwn(held);
-        inherit(held, before);
+        inherit(held, before, account);
         return held.stored().toBytes(true);
-    }
-
-    /** The classes of a value's records that are not as the run read them. A subtype counts for all its siblings. */
-    public Set<Class<?>> madeIn(Codec codec, @Nullable Object value, byte[] bytes) {
-        Set<Class<?>> made = new HashSet<>();
-        if (value != null) {
-            indexReads();
-            findMade(new Held(codec, value, StoredValue.of(codec, bytes)), made);
-        }
-        return made;
     }
 
     private void indexReads() {
@@ -139,10 +133,16 @@ public final class UnknownFields {
     }
 
     /** Gives each record that was made anew what the one in its place had. */
-    private void inherit(Held held, @Nullable StoredValue replaced) {
+    private void inherit(Held held, @Nullable StoredValue replaced, @Nullable HiddenValues account) {
         StoredValue stored = held.stored();
         StoredValue before = origins.getOrDefault(held.value(), replaced);
         before = before != null && before.record == stored.record ? before : null;
+        if (account != null && stored.record != null && !origins.containsKey(held.value())) {
+            // A subtype may stand for any of its siblings.
+            for (Codec type : held.codec() instanceof SealedCodec sealed ? sealed.parts() : List.of(held.codec())) {
+                account.noteMade(type.type, before != null);
+            }
+        }
         Map<Integer, Held> parts = partsOf(held);
         Map<Integer, StoredValue> sources = Map.of();
         if (before != null) {
@@ -154,7 +154,7 @@ public final class UnknownFields {
             };
         }
         for (Map.Entry<Integer, Held> part : parts.entrySet()) {
-            inherit(part.getValue(), sources.get(part.getKey()));
+            inherit(part.getValue(), sources.get(part.getKey()), account);
         }
     }
 
@@ -176,17 +176,6 @@ public final class UnknownFields {
             Held item = items.get(place);
             return item == null || origins.containsKey(item.value());
         });
-    }
-
-    private void findMade(Held held, Set<Class<?>> made) {
-        RecordCodec record = held.stored().record;
-        if (record != null && !origins.containsKey(held.value())) {
-            made.add(record.type);
-            if (held.codec() instanceof SealedCodec sealed) {
-                sealed.parts().forEach(variant -> made.add(variant.type));
-            }
-        }
-        partsOf(held).values().forEach(part -> findMade(part, made));
     }
 
     private static Map<Integer, StoredValue> valuesOf(StoredValue map) {

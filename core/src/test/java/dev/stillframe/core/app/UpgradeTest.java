@@ -96,6 +96,16 @@ class UpgradeTest {
     }
 
     @Test
+    void waitingMessagesAreReadIfAHandlersResultChanges() throws InvalidApplication {
+        Program before = changed("// more", "public static int charge(Update cx, int n) { return n; }");
+
+        assertThat(before.mayRefuseMessagesOf(before)).isFalse();
+        assertThat(changed("// more", "public static double charge(Update cx, int n) { return n; }")
+                        .mayRefuseMessagesOf(before))
+                .isTrue();
+    }
+
+    @Test
     void theSpreadCannotChange() throws InvalidApplication {
         assertThat(Program.load(TestJars.compile(SHOP), 2).incompatibilities(deployed, false, true))
                 .containsExactly("prices: would go from 2 to 4 shards, but rows cannot move");

@@ -60,7 +60,7 @@ class UnknownFieldsTest {
                  'saved':{'x':{'sku':'c','count':#,'off':3},'y':{'sku':'d','count':#,'off':4}},
                  'lines':[{'sku':'e','count':1,'off':5}],'pay':{'type':'Card','uses':#,'holder':'Ann'}}""";
         Object written = oldCart.fromBytes(stored(cart.replace("#", "7")));
-        var restored = run.restore(oldCart, written, oldCart.toBytes(written), stored(cart.replace("#", "0")));
+        var restored = run.restore(oldCart, written, oldCart.toBytes(written), stored(cart.replace("#", "0")), null);
         assertThat(restored).isEqualTo(stored(cart.replace("#", "7")));
     }
 
@@ -70,8 +70,10 @@ class UnknownFieldsTest {
         byte[] poor = stored("{'visits':1,'credit':0}");
         Old.Cart first = read(rich);
         Old.Cart second = read(poor);
-        assertThat(run.restore(oldCart, second, oldCart.toBytes(second), rich)).isEqualTo(poor);
-        assertThat(run.restore(oldCart, first, oldCart.toBytes(first), poor)).isEqualTo(rich);
+        assertThat(run.restore(oldCart, second, oldCart.toBytes(second), rich, null))
+                .isEqualTo(poor);
+        assertThat(run.restore(oldCart, first, oldCart.toBytes(first), poor, null))
+                .isEqualTo(rich);
     }
 
     @Test
@@ -79,7 +81,7 @@ class UnknownFieldsTest {
         byte[] message = stored("{'visits':2,'credit':0}");
         Object sent = oldCart.fromBytes(message);
         run.noteMessage(oldCart, sent, message);
-        assertThat(run.restore(oldCart, sent, message, stored("{'visits':1,'credit':500}")))
+        assertThat(run.restore(oldCart, sent, message, stored("{'visits':1,'credit':500}"), null))
                 .isEqualTo(stored("{'visits':2,'credit':500}"));
     }
 
@@ -119,7 +121,7 @@ class UnknownFieldsTest {
     void aRowThatCannotBeReadCanBeOverwritten() {
         Object cart = oldCart.fromBytes(stored("{'visits':1,'credit':0}"));
         byte[] bytes = oldCart.toBytes(cart);
-        assertThat(run.restore(oldCart, cart, bytes, new byte[] {9, 9})).isEqualTo(bytes);
+        assertThat(run.restore(oldCart, cart, bytes, new byte[] {9, 9}, null)).isEqualTo(bytes);
     }
 
     private String rewrite(String items, UnaryOperator<List<Old.Line>> change) {
@@ -127,17 +129,15 @@ class UnknownFieldsTest {
         byte[] row = stored("{'visits':0,'credit':0,'lines':[" + lines.replace(' ', ',') + "]}");
         var cart = new Old.Cart(
                 0, null, Optional.empty(), Map.of(), change.apply(read(row).lines()), null);
-        byte[] restored = run.restore(oldCart, cart, oldCart.toBytes(cart), row);
         var hidden = new HiddenValues();
+        byte[] restored = run.restore(oldCart, cart, oldCart.toBytes(cart), row, hidden);
         hidden.take(oldCart, row);
         hidden.leave(oldCart, restored);
         List<String> after = ((New.Cart) newCart.fromBytes(restored))
                 .lines().stream()
                         .map(line -> line.sku() + line.count() + line.off())
                         .toList();
-        return hidden.goneFrom(run.madeIn(oldCart, cart, oldCart.toBytes(cart))).isEmpty()
-                ? String.join(" ", after)
-                : "doubt";
+        return hidden.doubtfulTags().isEmpty() ? String.join(" ", after) : "doubt";
     }
 
     private Old.Cart read(byte[] row) {

@@ -42,12 +42,23 @@ class HiddenFieldsTest {
                             cx.put(LISTS, 1, new Lines(List.of(all.get(0), all.get(1), all.get(2), line(7, "pen", "old", 0))));
                         }
                         case "rename" -> { cx.delete(LINES, 1); cx.put(LINES, 2, line(9, "quill", "S", 0)); }
+                        case "history" -> { cx.put(LISTS, 3, new Lines(all)); cx.put(LISTS, 1, new Lines(List.of(line(5, "shirt", "M", 0)))); }
+                        case "tell" -> {
+                            cx.send(Shop::hear, all.get(0));
+                            cx.put(LISTS, 1, new Lines(List.of(line(5, "shirt", "M", 0), all.get(1), all.get(2))));
+                        }
+                        case "rekey" -> {
+                            cx.put(ITEMS, 2, cx.get(LINES, 1).orElseThrow());
+                            cx.delete(LINES, 1);
+                            cx.put(LINES, 2, line(8, "pen", "", 0));
+                        }
                         case "sell" -> cx.put(ITEMS, 1, new Sold("ink" /*2 , 0 2*/));
                         case "send" -> { cx.send(Shop::remake, cx.get(LINES, 1).orElseThrow()); cx.delete(LINES, 1); }
                         default -> cx.put(BOARDS, 1, new Board(List.of(
                                 List.of(columns.get(0).get(0), line(3, "cap", "S", 0)), columns.get(1))));
                     }
                 }
+                public static void hear(Update cx, Line line) {}
                 public static void remake(Update cx, Line old) { cx.put(LINES, 2, line(old.number() + 1, old.sku(), "", 0)); }
                 @Exposed public static Board board(Read cx) { return cx.get(BOARDS, 1).orElseThrow(); }
             }
@@ -67,7 +78,7 @@ class HiddenFieldsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"renumber", "move", "archive", "rename", "sell"})
+    @ValueSource(strings = {"renumber", "move", "archive", "rename", "sell", "history", "tell", "rekey"})
     void aRecordThatMayBeAnOldOneRemadeIsRefused(String what) {
         Stage.Reply reply = stage.update(0, "shop.run", "'" + what + "'");
 

@@ -13,23 +13,21 @@ import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Result;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps, in all that one run of an update stores or sends, the fields that only other versions of its application know. */
 final class KeptFields {
+    private record Deleted(Codec codec, byte @Nullable [] row) {}
+
     private final UnknownFields unknown = new UnknownFields();
 
     private final HiddenValues hidden = new HiddenValues();
 
-    /** The classes of the records that the run has made, and stored or sent. */
-    private final Set<Class<?>> made = new HashSet<>();
-
-    /** The keys of the rows that the run has deleted and not put back. */
-    private final Set<byte[]> deleted = new TreeSet<>(Arrays::compareUnsigned);
+    /** The rows that the run has deleted and not put back, by their keys. */
+    private final Map<byte[], Deleted> deleted = new TreeMap<>(Arrays::compareUnsigned);
 
     private final Transaction transaction;
     private final Rows state;
@@ -65,7 +63,7 @@ final class KeptFields {
     void noteDelete(TableType table, byte[] key) {
         if (guarding && appliesTo(table.value())) {
             hidden.take(table.value(), transaction.peek(key));
-            deleted.add(key);
+            deleted.putIfAbsent(key, new Deleted(table.value(), transaction.peek(key)));
         }
     }
 
@@ -75,12 +73,13 @@ final class KeptFields {
         if (guarding) {
             hidden.take(table.value(), row);
         }
-        return deleted.remove(key) ? state.get(key) : row;
+        return deleted.remove(key) != null ? state.get(key) : row;
     }
 
     /** Whether the run may have made a record anew without a field that a rollback has hidden. */
     boolean mayHaveLostOne() {
-        return !made.isEmpty() && RolledBackFields.includeAny(state, release, hidden.goneFrom(made));
+        deleted.values().forEach(gone -> hidden.replace(gone.codec(), gone.row(), null));
+        return guarding && RolledBackFields.includeAny(state, release, hidden.doubtfulTags());
     }
 
     @Nullable
@@ -109,10 +108,10 @@ final class KeptFields {
         if (!appliesTo(codec)) {
             return bytes;
         }
-        byte[] whole = unknown.restore(codec, value, bytes, replaced);
+        byte[] whole = unknown.restore(codec, value, bytes, replaced, guarding ? hidden : null);
         if (guarding) {
             hidden.leave(codec, whole);
-            made.addAll(unknown.madeIn(codec, value, bytes));
+            hidden.replace(codec, replaced, whole);
         }
         return whole;
     }
