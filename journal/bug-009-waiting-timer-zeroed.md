@@ -23,7 +23,7 @@ A service that 0.1.0 or 0.2.0 removed has no record, which is [bug 171](bug-171-
 ## Test
 
 `ReturningTypesTest.aHandlerKeepsTheTypesOfItsTimers` (three cases) and `andOfItsFailedMessages`. All were seen to fail without
-the fix.
+the fix, and so was `UpgradeTest.waitingMessagesAreReadIfAHandlersResultChanges`.
 
 ## Scripts
 

@@ -18,7 +18,8 @@ one old item, and the list has only gained, only lost or only reordered items.
 
 Everything else used to be guessed from the values, which was wrong (bugs 143 to 146). Now `HiddenValues` counts the hidden values
 that an update takes from rows and from its message, and those that it leaves. If one that a rollback hid is gone, and the update
-has made any record of that type or of a sibling subtype, it is refused.
+has made any record of that type or of a sibling subtype, it is refused. [Bug 174](bug-174-kept-field-lost-beside-copy.md) adds
+the case of a copy.
 
 What is left:
 
@@ -33,9 +34,9 @@ What is left:
 ## Test
 
 `EvolvingTypesTest.aFieldOutlivesARollbackAndAnUpdate` and `andATimerAndAMessageThatTheOldVersionHandles` were seen to fail with
-the carrying planted out. All seven cases of `HiddenFieldsTest` were seen to fail with the guesses. The random seeds' wallets
-changed a list's item in every login, and relied on the guess. They now do so in every third, which may be refused but must lose
-nothing.
+the carrying planted out. The first seven cases of `HiddenFieldsTest` were seen to fail with the guesses. The random seeds'
+wallets changed a list's item in every login, and relied on the guess. They now do so in every third, which may be refused but
+must lose nothing.
 
 ## Scripts
 
