@@ -12,7 +12,9 @@ import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.ReplayCatalogs;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.Checkpoints;
+import dev.stillframe.core.group.checkpoint.PinnedState;
 import dev.stillframe.core.group.checkpoint.Transfer;
+import dev.stillframe.core.group.consensus.Laggard;
 import dev.stillframe.core.group.consensus.LogPosition;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -67,7 +69,7 @@ final class Applier {
     private boolean ranOldUpdates;
     private long loggedBytes;
 
-    private long displacedBytes;
+    private @Nullable PinnedState saving;
     private long bulkUntil;
 
     /** The least height of a state from which the log of {@link #neededTerm}'s leader goes on. Another's may reach further back. */
@@ -114,10 +116,8 @@ final class Applier {
             }
 
             @Override
-            public @Nullable Checkpoint offer() {
-                return mayServe() && ledger.certified().isSound()
-                        ? ledger.certified().checkpoint()
-                        : null;
+            public @Nullable PinnedState offer() {
+                return mayServe() && ledger.certified().isSound() ? ledger.pin(ledger.certified()) : null;
             }
 
             @Override
@@ -268,7 +268,7 @@ final class Applier {
             recorded.installs().forEach(catalogs::placement);
         }
         loggedBytes += 100 + HeapBytes.of(payloadBytes);
-        displacedBytes += applied.copiedBytes();
+
         if (block.changes().bytes() >= BULK_BYTES) {
             bulkUntil = node.now() + BULK_PAUSE_MICROS;
         }
@@ -316,12 +316,15 @@ final class Applier {
         } else if (!installing && isCheckpointDue()) {
             AppliedBlock block = ledger.certified();
             loggedBytes = 0;
-            displacedBytes = 0;
+            saving = ledger.pin(block);
             ranOldUpdates &= block.header().format() == 1;
             if (!ranOldUpdates) {
                 replayCatalogs.end();
             }
-            checkpoints.save(block.checkpoint(), node.settings().isSoleVoter(), () -> raft.compact(block.height()));
+            checkpoints.save(block.checkpoint(), node.settings().isSoleVoter(), () -> {
+                saving = null;
+                raft.compact(block.height());
+            });
         }
         countMemory();
         node.timers().wakeIn(transfer.turn());
@@ -332,10 +335,9 @@ final class Applier {
         long stateBytes = ledger.newestState().bytes();
         node.memory().stateTakes(stateBytes + receipts().bytes());
         node.memory().recentTakes(ledger.retainedBytes() + loggedBytes + history.bytes());
-        node.memory()
-                .holds(
-                        Memory.Holder.CHECKPOINT,
-                        checkpoints.isSaving() && !installing ? loggedBytes + Math.min(displacedBytes, stateBytes) : 0);
+        node.memory().holds(Memory.Holder.CHECKPOINT, saving == null ? 0 : loggedBytes + saving.bytes());
+        Laggard laggard = raft.laggard();
+        node.memory().holds(Memory.Holder.REPAIR, transfer.pinnedBytes() + (laggard == null ? 0 : laggard.logBytes()));
     }
 
     /** A leader is busy. But one that was just replaced may never answer, while its heir waits for this replica. */

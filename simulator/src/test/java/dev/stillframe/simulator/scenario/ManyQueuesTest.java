@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +66,41 @@ class ManyQueuesTest {
         stage.awaitOutcome(0, "back.count", "{}", "" + 10 * SHARDS);
         assertThat(mostFired * 50_000).as("bytes of timers in one block").isBetween(1L, 2L << 20);
         stage.assertUnharmed();
+    }
+
+    @Test
+    void manyQueuesThatAreAcknowledgedAtOnceAreForgottenInSeveralBlocks() {
+        byte[] jar = TestJars.compile("""
+                @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
+                @Service(name = "front") class Front {
+                    @Exposed public static void load(Update cx, int shard) {
+                        for (int i = 0; i < 1_000; i++) { cx.sendToShard(shard, Back::hear, 0); }
+                    }
+                }
+                @Service(name = "back", shards = 96) class Back {
+                    public static void hear(Update cx, int unused) {}
+                }
+                """);
+        Stage stage = new Stage(jar, new Topology(2, 1), Limits.DEFAULTS, 256 << 20, 1);
+        Machine sender = stage.cluster.machine(0);
+        stage.cluster.network().add(LinkFault.cutOneWay(Set.of(1), Set.of(0)));
+        IntStream.range(0, 48).forEach(i -> stage.update(0, "front.load", 2 * i).result());
+        stage.cluster.await("every message to be handled", () -> stage.count(Counter.MESSAGES_HANDLED) == 48_000);
+        long full = stateBytes(sender);
+        // Its worker is away when the acknowledgements come, so that they all wait for one block.
+        sender.processor().slowJobsBy(800_000);
+        stage.startUpdate(0, "front.load", 1, null);
+        stage.runFor(50);
+        sender.processor().slowJobsBy(0);
+        stage.cluster.network().heal();
+
+        stage.cluster.await("some to be forgotten", () -> stateBytes(sender) < full * 9 / 10);
+        assertThat(stateBytes(sender)).isGreaterThan(full / 2);
+        stage.cluster.await("all to be forgotten", () -> stateBytes(sender) < full / 10);
+    }
+
+    private static long stateBytes(Machine machine) {
+        return machine.replica().status().gauges().get("state_bytes");
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.CheckpointFile;
+import dev.stillframe.core.group.checkpoint.PinnedState;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.runtime.call.Answer;
@@ -35,11 +36,9 @@ public final class Pins {
         final Consumer<Response> pinned;
 
         @Nullable
-        Checkpoint checkpoint;
+        PinnedState state;
 
         long expiresAt;
-        long countedHeight;
-        long displacedBytes;
         boolean encoding;
 
         Pin(long frame, Consumer<Response> pinned, long expiresAt) {
@@ -79,7 +78,8 @@ public final class Pins {
     public void part(long frame, int index, Consumer<byte[]> done, Consumer<Failure> refused) {
         node.timers().refresh();
         Pin held = pin;
-        Checkpoint checkpoint = held == null || held.frame != frame ? null : held.checkpoint;
+        Checkpoint checkpoint =
+                held == null || held.frame != frame || held.state == null ? null : held.state.checkpoint();
         if (held == null || checkpoint == null) {
             refused.accept(new Failure(
                     Code.NOT_FOUND,
@@ -105,13 +105,13 @@ public final class Pins {
 
     public void turn() {
         Pin held = pin;
-        node.memory().holds(Memory.Holder.BACKUP, held == null ? 0 : held.displacedBytes);
+        node.memory().holds(Memory.Holder.BACKUP, held == null || held.state == null ? 0 : held.state.bytes());
         if (held == null) {
             return;
         }
         boolean expired = node.timers().isDue(held.expiresAt);
-        if (held.checkpoint != null) {
-            pin = expired || costsTooMuch(held, held.checkpoint) ? null : held;
+        if (held.state != null) {
+            pin = expired || held.state.bytes() > mostBytes() ? null : held;
         } else if (expired || ledger.hasSealed(held.frame)) {
             takeIfInOrder(held, expired);
         }
@@ -141,25 +141,13 @@ public final class Pins {
             wanted.pinned.accept(new Failure(Code.UNAVAILABLE, "it has not sealed that frame, or no longer holds it"));
             return;
         }
-        wanted.checkpoint = block.checkpoint();
-        wanted.countedHeight = block.height();
+        wanted.state = ledger.pin(block);
         wanted.expiresAt = node.now() + SILENCE_MICROS;
         String json = "{\"height\":" + block.height() + ",\"digest\":\""
-                + HexFormat.of().formatHex(block.digest()) + "\",\"parts\":" + CheckpointFile.parts(wanted.checkpoint)
+                + HexFormat.of().formatHex(block.digest()) + "\",\"parts\":"
+                + CheckpointFile.parts(wanted.state.checkpoint())
                 + ",\"groups\":" + node.topology().groupNumbers() + "}";
         wanted.pinned.accept(new Answer(json.getBytes(StandardCharsets.UTF_8)));
-    }
-
-    /** A pin keeps whatever has been overwritten since, which is never more than the pinned state itself. */
-    private boolean costsTooMuch(Pin held, Checkpoint checkpoint) {
-        long whole = checkpoint.state().bytes();
-        while (held.displacedBytes < whole
-                && held.countedHeight < ledger.certified().height()) {
-            AppliedBlock next = ledger.atHeight(++held.countedHeight);
-            held.displacedBytes += next == null ? whole : next.copiedBytes();
-        }
-        held.displacedBytes = Math.min(held.displacedBytes, whole);
-        return held.displacedBytes > mostBytes();
     }
 
     private long mostBytes() {

@@ -61,7 +61,9 @@ public final class Memory {
         /** What is logged and overwritten while a checkpoint is being saved. */
         CHECKPOINT,
         /** What is overwritten while a backup is being copied. */
-        BACKUP
+        BACKUP,
+        /** The same while a peer copies the state, and the log that a leader keeps for it. */
+        REPAIR
     }
 
     private final Owner owner = Owner.current();
@@ -158,7 +160,7 @@ public final class Memory {
         return largeBytes() + smallBytes() - (heldBytes - pinnedBytes());
     }
 
-    /** Whether a checkpoint or a backup has taken all of the room, so that large writes must wait for its end. */
+    /** Whether copies of the state have taken all of the room, so that large writes must wait for its end. */
     public boolean isPinnedFull() {
         return pinnedBytes() >= largeBytes();
     }
@@ -183,7 +185,7 @@ public final class Memory {
     }
 
     private long pinnedBytes() {
-        return held[Holder.CHECKPOINT.ordinal()] + held[Holder.BACKUP.ordinal()];
+        return held[Holder.CHECKPOINT.ordinal()] + held[Holder.BACKUP.ordinal()] + held[Holder.REPAIR.ordinal()];
     }
 
     private long partOfRoom(int percent, long leastBytes) {

@@ -13,6 +13,7 @@ public final class Settings {
     /** The share for the recent changes that clients may follow. */
     public static final int CHANGES_HEAP_PERCENT = 2;
 
+    private static final int REPAIR_HEAP_PERCENT = 15;
     private static final int LEAST_GROUP_ROOM = 64;
     private static final int LEAST_NODE_ROOM = 512;
 
@@ -147,6 +148,11 @@ public final class Settings {
     /** A limit that is set as a share of the heap. */
     public long heapShareBytes(Limit limit) {
         return heapBytes / 100 * limits.get(limit);
+    }
+
+    /** The most log that a leader keeps for a replica that is copying the state, and the most that the copy may pin. */
+    public long repairBytes() {
+        return heapBytes / 100 * REPAIR_HEAP_PERCENT;
     }
 
     /** The unit of the log's bounds. It shrinks with the heap, and with the distance between checkpoints. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The sending side of a {@link Transfer}. */
 final class Source {
-    /** A pinned snapshot keeps all that has been overwritten since, so there are few, and a silent one goes. */
+    /** A pinned snapshot keeps all that has been overwritten since, so there are few, and a silent or costly one goes. */
     static final int MAX_PINS = 2;
 
     static final long PIN_MICROS = 10_000_000;
@@ -20,22 +20,24 @@ final class Source {
 
     private static final class Pin {
         final long attempt;
-        final Checkpoint checkpoint;
+        final PinnedState state;
         final Set<Integer> encoding = new HashSet<>();
         long usedMicros;
 
-        Pin(long attempt, Checkpoint checkpoint, long usedMicros) {
+        Pin(long attempt, PinnedState state, long usedMicros) {
             this.attempt = attempt;
-            this.checkpoint = checkpoint;
+            this.state = state;
             this.usedMicros = usedMicros;
         }
     }
 
+    private final long mostPinnedBytes;
     private final Host host;
     private final Transfer.Events events;
     private final List<Pin> pins = new ArrayList<>();
 
-    Source(Host host, Transfer.Events events) {
+    Source(long mostPinnedBytes, Host host, Transfer.Events events) {
+        this.mostPinnedBytes = mostPinnedBytes;
         this.host = host;
         this.events = events;
     }
@@ -47,13 +49,13 @@ final class Source {
         }
         Message reply = pin == null
                 ? new Message.Decline(open.attempt())
-                : new Message.Offer(open.attempt(), Manifest.of(pin.checkpoint));
+                : new Message.Offer(open.attempt(), Manifest.of(pin.state.checkpoint()));
         events.send(replica, reply.encode());
     }
 
     void want(int replica, Message.Want want) {
         Pin pin = find(want.attempt());
-        if (pin == null || want.index() >= Chunks.count(pin.checkpoint.state())) {
+        if (pin == null || want.index() >= Chunks.count(pin.state.checkpoint().state())) {
             events.send(replica, new Message.Decline(want.attempt()).encode());
             return;
         }
@@ -61,7 +63,10 @@ final class Source {
         if (pin.encoding.size() < Transfer.WINDOW && pin.encoding.add(want.index())) {
             host.bulkWorker()
                     .submit(
-                            () -> Message.Chunk.of(pin.attempt, want.index(), pin.checkpoint.state())
+                            () -> Message.Chunk.of(
+                                            pin.attempt,
+                                            want.index(),
+                                            pin.state.checkpoint().state())
                                     .encode(),
                             chunk -> {
                                 pin.encoding.remove(want.index());
@@ -74,12 +79,17 @@ final class Source {
         pins.removeIf(pin -> pin.attempt == close.attempt());
     }
 
+    /** A later pin keeps little that an earlier one does not. */
+    long pinnedBytes() {
+        return pins.isEmpty() ? 0 : pins.getFirst().state.bytes();
+    }
+
     long turn() {
         if (pins.isEmpty()) {
             return Long.MAX_VALUE;
         }
         long now = host.monotonicMicros();
-        pins.removeIf(pin -> now - pin.usedMicros >= PIN_MICROS);
+        pins.removeIf(pin -> now - pin.usedMicros >= PIN_MICROS || pin.state.bytes() > mostPinnedBytes);
         return pins.stream()
                 .mapToLong(pin -> pin.usedMicros + PIN_MICROS - now)
                 .min()
@@ -91,11 +101,11 @@ final class Source {
         if (pins.size() == MAX_PINS && !pins.removeIf(pin -> now - pin.usedMicros >= YIELD_MICROS)) {
             return null;
         }
-        Checkpoint checkpoint = events.offer();
-        if (checkpoint == null || checkpoint.height() < open.atLeastHeight()) {
+        PinnedState state = events.offer();
+        if (state == null || state.checkpoint().height() < open.atLeastHeight()) {
             return null;
         }
-        pins.add(new Pin(open.attempt(), checkpoint, now));
+        pins.add(new Pin(open.attempt(), state, now));
         return pins.getLast();
     }
 

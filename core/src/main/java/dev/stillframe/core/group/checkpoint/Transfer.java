@@ -21,7 +21,7 @@ public final class Transfer {
 
         /** The newest certified state in memory, or null if this replica cannot serve one. */
         @Nullable
-        Checkpoint offer();
+        PinnedState offer();
 
         /** Ends a fetch. The root hash is verified, and nothing is on disk yet. */
         void received(Checkpoint checkpoint);
@@ -31,7 +31,7 @@ public final class Transfer {
     private final Fetcher fetcher;
 
     public Transfer(Settings settings, Host host, Events events) {
-        source = new Source(host, events);
+        source = new Source(settings.repairBytes(), host, events);
         fetcher = new Fetcher(settings, host, events);
     }
 
@@ -42,6 +42,11 @@ public final class Transfer {
      */
     public void fetch(long atLeastHeight, int replicaToAvoid) {
         fetcher.fetch(atLeastHeight, replicaToAvoid);
+    }
+
+    /** What it costs to keep the states that peers are copying from here. */
+    public long pinnedBytes() {
+        return source.pinnedBytes();
     }
 
     public void cancel() {

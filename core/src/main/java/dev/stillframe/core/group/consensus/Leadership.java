@@ -3,6 +3,7 @@ package dev.stillframe.core.group.consensus;
 import dev.stillframe.core.group.log.Entries;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Leads for one term: replicates, commits, and lets returning replicas join. */
 final class Leadership implements Role {
@@ -97,6 +98,26 @@ final class Leadership implements Role {
     /** Whether a turn now would do nothing for a follower that has just acknowledged, which a later one would not. */
     boolean owesNothingTo(int replica) {
         return !handover.isUnderWay() && follower(replica).isContent(thrift.isPrompt(replica));
+    }
+
+    /** Of the followers for which the log is being kept, the one that has waited longest. */
+    @Nullable
+    Laggard laggard() {
+        Laggard first = null;
+        for (Progress follower : followers) {
+            Laggard next = follower.asLaggard();
+            first = first == null || (next != null && next.sinceMicros() < first.sinceMicros()) ? next : first;
+        }
+        return first;
+    }
+
+    /** The last entry that the log may drop, as far as its laggards go. */
+    long droppableIndex() {
+        return followers.stream()
+                .filter(follower -> follower.asLaggard() != null)
+                .mapToLong(Progress::matchIndex)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     void insistOn(int named) {

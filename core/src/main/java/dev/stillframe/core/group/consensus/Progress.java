@@ -6,6 +6,7 @@ import dev.stillframe.core.group.consensus.Message.Receipt;
 import dev.stillframe.core.group.consensus.Message.Rejection;
 import dev.stillframe.core.group.log.Entries;
 import dev.stillframe.core.group.log.Slice;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's knowledge of one follower, and its stream of appends to it. Appends go out without waiting for replies. */
 final class Progress {
@@ -13,6 +14,11 @@ final class Progress {
 
     /** A handover to a follower that trails the commit by more would hold up proposals for too long. */
     private static final long MAX_HEIR_LAG_ENTRIES = 20;
+
+    /** The log is kept for a follower through a silence of this length. */
+    private static final long AWAITED_MICROS = 2_000_000;
+
+    private static final long NOT_AWAITED = -1;
 
     final int replica;
     private final RaftMember member;
@@ -39,6 +45,10 @@ final class Progress {
     private boolean compacted;
 
     private long sentMicros = -Timing.IDLE_HEARTBEAT_MICROS;
+    /** The last entry when the log began to be kept for it, since it needed a checkpoint. */
+    private long awaitedIndex = NOT_AWAITED;
+
+    private long awaitedMicros;
     private long announcedIndex = NONE;
     private long patientUntilMicros;
 
@@ -72,6 +82,32 @@ final class Progress {
         return keepsUp && replica < member.voting() ? readiness : Readiness.UNAVAILABLE;
     }
 
+    /** Null unless the log must keep all that follows {@link #matchIndex}. */
+    @Nullable
+    Laggard asLaggard() {
+        if (awaitedIndex == NOT_AWAITED) {
+            return null;
+        }
+        long from = Math.max(entries.startIndex(), Math.max(awaitedIndex, matchIndex));
+        return new Laggard(replica, awaitedMicros, compacted, entries.bytesBetween(from, entries.lastIndex()));
+    }
+
+    private void reviewWait() {
+        Laggard laggard = asLaggard();
+        if (laggard != null
+                && (member.nowMicros() - heardMicros >= AWAITED_MICROS
+                        || hasCaughtUp()
+                        || laggard.logBytes() > member.budget.repairBytes())) {
+            awaitedIndex = NOT_AWAITED;
+        }
+    }
+
+    private boolean hasCaughtUp() {
+        return !compacted
+                && matchIndex >= entries.startIndex()
+                && entries.bytesBetween(matchIndex, entries.lastIndex()) <= member.budget.tailBytes();
+    }
+
     void linkDown() {
         readiness = Readiness.UNAVAILABLE;
     }
@@ -91,6 +127,11 @@ final class Progress {
         if (admit(rejection.receipt()) && current && rejection.maxIndex() <= entries.lastIndex()) {
             round++;
             resumeAfter(Math.max(matchIndex, entries.lastAtMost(rejection.maxIndex(), rejection.maxTerm())));
+            if (compacted && awaitedIndex == NOT_AWAITED) {
+                // Or a busy log would move past each copy of the state before it had arrived.
+                awaitedIndex = entries.lastIndex();
+                awaitedMicros = member.nowMicros();
+            }
         }
     }
 
@@ -137,6 +178,7 @@ final class Progress {
     long turn(boolean heartbeatsDue, boolean prompt) {
         long now = member.nowMicros();
         skipCompacted();
+        reviewWait();
         if (!prompt && mayGather()) {
             // It wakes for no follower of these while entries keep coming, since the next one takes the others along.
             return sentMicros + Timing.IDLE_HEARTBEAT_MICROS;

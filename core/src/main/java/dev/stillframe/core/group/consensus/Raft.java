@@ -44,6 +44,9 @@ public final class Raft {
     private final Runnable written = this::commitOwnWrite;
     private int knownVoting;
 
+    /** What a checkpoint covers and the log still keeps for a laggard, or 0. */
+    private long deferredIndex;
+
     private Raft(RaftMember member) {
         this.member = member;
         this.entries = member.entries;
@@ -107,6 +110,9 @@ public final class Raft {
         owner.check();
         member.readClock();
         long nextMicros = election.turn();
+        if (deferredIndex > 0 && laggard() == null) {
+            compact(deferredIndex);
+        }
         member.flush(written);
         return Math.clamp(nextMicros - member.nowMicros(), 0, Timing.MAX_SLEEP_MICROS);
     }
@@ -175,6 +181,7 @@ public final class Raft {
      */
     public void restore(LogPosition checkpoint) {
         member.readClock();
+        deferredIndex = 0;
         if (entries.holds(checkpoint.index(), checkpoint.term())) {
             member.commitIndex = Math.max(member.commitIndex, checkpoint.index());
             compact(checkpoint.index());
@@ -192,9 +199,16 @@ public final class Raft {
         election.observeTerm(checkpoint.term());
     }
 
-    /** A durable checkpoint covers {@code index}: drops the entries up to it, but for a tail for slow followers. */
+    /** A durable checkpoint covers {@code index}: drops the entries up to it, but for a tail for slow followers, and what a {@link #laggard} needs. */
     public void compact(long index) {
-        member.log.compact(Math.min(index, member.commitIndex), member.budget.tailBytes());
+        long droppable = election.role() instanceof Leadership leadership ? leadership.droppableIndex() : index;
+        deferredIndex = droppable < index ? index : 0;
+        member.log.compact(Math.min(Math.min(index, droppable), member.commitIndex), member.budget.tailBytes());
+    }
+
+    /** The follower for which this leader has kept its log the longest, if there is one. */
+    public @Nullable Laggard laggard() {
+        return election.role() instanceof Leadership leadership ? leadership.laggard() : null;
     }
 
     /**

@@ -3,6 +3,8 @@ package dev.stillframe.core.group.ledger;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.thread.Owner;
+import dev.stillframe.core.group.checkpoint.Checkpoint;
+import dev.stillframe.core.group.checkpoint.PinnedState;
 import dev.stillframe.core.group.state.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,7 @@ public final class Ledger {
     private long unappliedBytes;
     private boolean damaged;
     private long retainedBytes;
+    private long overwrittenBytes;
     private long replacedAt;
     private LongConsumer onDropping = _ -> {};
 
@@ -115,6 +118,22 @@ public final class Ledger {
         return retainedBytes;
     }
 
+    /** All that blocks have copied or replaced so far, counted as each is applied. Only differences mean anything. */
+    public long overwrittenBytes() {
+        return overwrittenBytes;
+    }
+
+    /** The state of a height that has one, for somebody who may keep it for longer than the window does. */
+    public PinnedState pin(AppliedBlock block) {
+        Checkpoint checkpoint = block.checkpoint();
+        long since = blocks.stream()
+                .filter(later -> later.height() > block.height())
+                .mapToLong(AppliedBlock::copiedBytes)
+                .sum();
+        long before = overwrittenBytes - since;
+        return new PinnedState(checkpoint, () -> overwrittenBytes - before);
+    }
+
     /** The stamp of the last {@link #reset}. What was read at frames up to it may have come from a damaged state. */
     public long replacedAt() {
         return replacedAt;
@@ -158,6 +177,7 @@ public final class Ledger {
         }
         blocks.add(block);
         retainedBytes += block.copiedBytes();
+        overwrittenBytes += block.copiedBytes();
         block.ledger = this;
         if (block.hasState()) {
             applied = block;
@@ -212,6 +232,7 @@ public final class Ledger {
     /** Starts again from a certified state that came from a peer. */
     public void reset(AppliedBlock base) {
         owner.check();
+        overwrittenBytes += applied.state().bytes();
         blocks.forEach(block -> block.ledger = null);
         blocks.clear();
         blocks.add(base);
@@ -235,6 +256,7 @@ public final class Ledger {
         if (block.height() > oldest().height()) {
             retainedBytes += copiedBytes;
         }
+        overwrittenBytes += copiedBytes;
         damaged |= !block.isSound();
         if (block.height() > applied.height()) {
             findApplied();

@@ -33,5 +33,6 @@ record Leading(
         RecentWrites recentWrites,
 
         Backlog backlog,
+        RepairPace repairs,
         Fences fences,
         Replies replies) {}

@@ -17,6 +17,7 @@ import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.EpochRegister;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.work.Guard;
 import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.reads.read.Inquiries;
@@ -62,6 +63,9 @@ public final class Proposer {
 
     private static final long OVERRUN_MICROS = 300_000;
 
+    /** A block that has deleted this many delivered messages begins on no other channel's. */
+    private static final int MOST_PRUNED = 20_000;
+
     /** Blocks that may await their certificates. Beyond that, updates gather into a larger one. */
     private static final int MOST_UNCERTIFIED = 24;
 
@@ -92,8 +96,8 @@ public final class Proposer {
     /** Updates that are likely to call reads, and came after the last cut but before its seal. */
     private final ArrayDeque<CallJob> early = new ArrayDeque<>();
 
-    /** What the next block may forget of each channel. */
-    private Map<Channel, Long> prunes = new LinkedHashMap<>();
+    /** What the next blocks may forget of each channel. */
+    private final Map<Channel, Long> prunes = new LinkedHashMap<>();
 
     /** Since when each block has left too many updates over, or 0. */
     private long overrunSince;
@@ -152,6 +156,7 @@ public final class Proposer {
                 new Acknowledgements(rides),
                 new RecentWrites(),
                 new Backlog(node.settings(), node.memory()),
+                new RepairPace(node, ledger, raft),
                 new Fences(parts.catalogs(), node.limits()),
                 new Replies(node, parts.leaders(), raft.term()));
         this.pipeline = new Pipeline(leading, raft, events);
@@ -313,6 +318,7 @@ public final class Proposer {
         }
         if (!rejoiner.isApart()) {
             mail.turn();
+            leading.repairs().turn();
         }
         for (Cut spoilt : pipeline.takeSpoilt()) {
             spoilt.discarded();
@@ -404,7 +410,11 @@ public final class Proposer {
         if (rejoiner.isApart()) {
             return Stream.of(rejoiner.describe());
         }
-        return Stream.of(mover.warnings(), resharder.warnings(), mail.warnings())
+        return Stream.of(
+                        mover.warnings(),
+                        resharder.warnings(),
+                        mail.warnings(),
+                        leading.repairs().warnings())
                 .flatMap(Function.identity());
     }
 
@@ -463,8 +473,7 @@ public final class Proposer {
             chores.attempt(cut, DeployJob.class::isInstance);
         }
         leading.courier().drainPrunable(cut.stamp(), prunes::put);
-        Map<Channel, Long> due = prunes;
-        prunes = new LinkedHashMap<>();
+        Map<Channel, Long> due = takePrunes(tip.state());
         Runnable finish = () -> {
             if (sealDue || cut.isWanted()) {
                 finish(cut, due);
@@ -515,6 +524,19 @@ public final class Proposer {
                 }
             }
         });
+    }
+
+    /** As many as one block has room for. */
+    private Map<Channel, Long> takePrunes(Rows state) {
+        Map<Channel, Long> taken = new LinkedHashMap<>();
+        long messages = 0;
+        for (var each = prunes.entrySet().iterator(); each.hasNext() && messages < MOST_PRUNED; each.remove()) {
+            Map.Entry<Channel, Long> prune = each.next();
+            taken.put(prune.getKey(), prune.getValue());
+            messages +=
+                    Math.max(1, prune.getValue() - prune.getKey().backlog(state).pruned());
+        }
+        return taken;
     }
 
     private static void finish(Cut cut, Map<Channel, Long> prunes) {

@@ -97,7 +97,9 @@ final class Room {
         return cut.run().stateBytes() + moreBytes < limit + limit / 100 * DELETE_RESERVE;
     }
 
+    /** The log that is kept for a replica under repair is a queue too, to which every update adds. */
     static void checkQueues(Leading leading, Cut cut, Trial.Ready ready, Sender sender) throws Refusal {
+        leading.repairs().check();
         if (ready.inputs().failure() != null
                 || ready.execution().transaction().postings().isEmpty()) {
             return;

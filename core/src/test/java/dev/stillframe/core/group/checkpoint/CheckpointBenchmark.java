@@ -112,8 +112,8 @@ public final class CheckpointBenchmark {
         }
 
         @Override
-        public Checkpoint offer() {
-            return checkpoint;
+        public PinnedState offer() {
+            return checkpoint == null ? null : new PinnedState(checkpoint, () -> 0);
         }
 
         @Override

@@ -237,8 +237,8 @@ class TransferTest {
         }
 
         @Override
-        public Checkpoint offer() {
-            return offer;
+        public PinnedState offer() {
+            return offer == null ? null : new PinnedState(offer, () -> 0);
         }
 
         @Override

@@ -8,6 +8,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.checkpoint.PinnedState;
 import dev.stillframe.core.group.state.Snapshot;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +121,22 @@ class LedgerTest {
         ledger.truncateFrom(100);
 
         assertThat(ledger.tip()).isSameAs(ledger.certified()).isSameAs(ledger.oldest());
+    }
+
+    @Test
+    void aPinPaysForWhatIsCopiedLongAfterItsBlockWasCertified() {
+        PinnedState pinned = ledger.pin(ledger.certified());
+        Header header = block(1, 10, 0).header();
+        var overlay = new Overlay(Snapshot.EMPTY);
+        overlay.put(new byte[] {-1}, new byte[] {1});
+        AppliedBlock late = AppliedBlock.after(ledger.tip(), header, overlay.changes(_ -> true), Changes.NONE);
+        ledger.append(late);
+        ledger.certify(1);
+        long before = pinned.overwritten().getAsLong();
+
+        late.take(new AppliedBlock.Outcome(Snapshot.EMPTY, 700));
+
+        assertThat(pinned.overwritten().getAsLong()).isEqualTo(before + 700);
     }
 
     @Test
