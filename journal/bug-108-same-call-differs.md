@@ -5,7 +5,7 @@
 - **Cause.** `Map.of` has another order in each JVM, and the Java client sent that order. `JSON.stringify` calls `Buffer.toJSON` before it
   asks the replacer.
 - **Fix.** The Java client sorts a set or map that has no order, as the cluster does. The TypeScript client looks at the value before
-  `toJSON`. It also sends a `Date` as a key, and every digit of a whole number such as 2^60.
+  `toJSON`. It also sends a `Date` as a key.
 - **Test.** `OwnRecordsTest.aSetOrMapWithNoOrderIsSentSortedAsInsideTheCluster`, and a case of `json.test.ts`. Both failed without the fix.
   The scripts are `retry-from-new-process` and `typescript-buffer`.
 - **Cost.** A retry that crosses the upgrade of a Java client may be refused as another call if its argument has a hash set or map.

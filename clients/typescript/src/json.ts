@@ -39,10 +39,6 @@ function withoutLoss(value: unknown): unknown {
   if (typeof value === "number" && !Number.isFinite(value)) {
     return String(value);
   }
-  if (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) < 1e21) {
-    // It would print with its last digits as zeros, which a long takes at their word.
-    return `${MARK}${BigInt(value)}`;
-  }
   if (value instanceof Set) {
     return [...value];
   }
@@ -56,12 +52,7 @@ function mapOf(entries: readonly (readonly [unknown, unknown])[]): unknown {
   if (entries.some(([key]) => typeof key === "object" || typeof key === "boolean")) {
     return entries.map(([key, value]) => ({ key, value }));
   }
-  const named = ordered(
-    entries.map(([key, value]) => [
-      String(typeof key === "number" && Number.isInteger(key) ? BigInt(key) : key),
-      value,
-    ]),
-  );
+  const named = ordered(entries.map(([key, value]) => [String(key), value]));
   if (Object.keys(named).length < entries.length) {
     throw new RangeError("two keys of a Map have the same text");
   }

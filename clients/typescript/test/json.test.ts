@@ -74,11 +74,10 @@ test("a result whose order an object keeps is a plain one", () => {
   assert.equal(JSON.stringify(structuredClone(parse(JSON.stringify(value)))), JSON.stringify(value));
 });
 
-test("a Buffer is bytes, a Date is a key, and a large whole number keeps its digits", () => {
+test("a Buffer is bytes, and a Date is a key", () => {
   assert.equal(stringify({ content: Buffer.from("hello") }), '{"content":"aGVsbG8="}');
   assert.equal(stringify(Buffer.from("hello")), '"aGVsbG8="');
   assert.equal(stringify(new Map([[new Date(0), Buffer.of(255)]])), '{"1970-01-01T00:00:00.000Z":"/w=="}');
-  assert.equal(stringify(2 ** 60), "1152921504606846976");
 });
 
 test("a Map is refused if two of its keys would be one, and sends a missing value as null", () => {
