@@ -210,9 +210,10 @@ public final class Updates {
                                 <= mostBytes / node.topology().groupNumbers().size());
     }
 
-    /** Loading code ends soon by itself. Catching up may take long, so the client had better try another node. */
+    /** Loading code ends soon by itself, as does a start. Catching up may take long, so the client had better try another node. */
     private long giveUpAt(Open update) {
-        boolean loading = catalogs.current() == null;
+        Catalog code = catalogs.current();
+        boolean loading = code == null || code.shards().isEmpty();
         return loading ? update.deadlineAt() : Math.min(update.deadlineAt(), update.arrivedAt() + CATCH_UP_MICROS);
     }
 
