@@ -8,6 +8,8 @@ import dev.stillframe.core.app.TestJars;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,15 +28,21 @@ class LogCommandTest {
     void itShowsUpdatesWhoseCodeMustBeLoadedAgain(@TempDir Path dir) throws IOException {
         Path folder = dir.resolve("cluster");
         try (var cluster = TestCluster.start(ClusterPlan.loopback(1, 1, FreePorts.find(2)), folder)) {
+            List<Long> heights = new ArrayList<>();
             for (int version = 1; version <= 2; version++) {
                 for (int application = 1; application <= 5; application++) {
                     byte[] jar = TestJars.compile(SOURCE.formatted(application, version));
                     cluster.admin().deploy(Files.write(dir.resolve("app.jar"), jar), 1);
                 }
-                cluster.succeed(0, "update/counter1/mark", "{}");
+                heights.add(cluster.succeed(0, "update/counter1/mark", "{}")
+                        .body()
+                        .at("/heights/g0")
+                        .asLong());
             }
 
-            assertThat(Cli.run("log", "g0", "--cluster", folder).output().lines())
+            assertThat(Cli.run("log", "g0", "--cluster", folder, "--from", heights.getFirst())
+                            .output()
+                            .lines())
                     .filteredOn(line -> line.contains("\"mark\""))
                     .hasSize(2);
         }

@@ -135,9 +135,57 @@ class LostMajorityTest {
         forEachKey("orders.count");
         stage.runFor(40_000);
 
-        assertThat(IntStream.range(0, KEYS).mapToObj(key -> fresh(CALLER, "counts.get", key)))
-                .containsOnly("3");
+        assertThat(counts()).containsOnly("3");
         assertThat(stage.warnings()).isEmpty();
+    }
+
+    /** The survivor stops at one moment of the change, and the disks go a little or a lot later. */
+    @ParameterizedTest
+    @CsvSource({
+        "true, 0, 8, 30",
+        "true, 0, 16, 12",
+        "true, 0, 24, 1000",
+        "true, 0, 42, 30",
+        "true, 1, 8, 30",
+        "true, 1, 16, 12",
+        "true, 1, 24, 1000",
+        "true, 1, 42, 30",
+        "false, 0, 8, 30",
+        "false, 0, 16, 12",
+        "false, 0, 24, 1000",
+        "false, 0, 42, 30",
+        "false, 1, 8, 30",
+        "false, 1, 16, 12",
+        "false, 1, 24, 1000",
+        "false, 1, 42, 30"
+    })
+    void aMoveOrAReshardingThatIsCutAnywhereLeavesOneHomeForEachKey(boolean moves, int group, int stopMs, int lossMs) {
+        forEachKey("orders.count");
+        stage.runFor(1_500);
+        cluster.administer(
+                CALLER,
+                0,
+                moves ? new Command.MoveShard("counts-0", 1) : new Command.ReshardService("counts", 4),
+                _ -> {});
+        stage.runFor(stopMs);
+        int survivor = 3 * group + (cluster.awaitLeader(group).node() + 1) % 3;
+        cluster.machine(survivor).kill();
+        stage.runFor(lossMs);
+        cluster.group(group).stream().filter(Machine::isUp).forEach(LostMajorityTest::loseDisk);
+        startAll();
+        cluster.await("every change to end", () -> stage.warnings().isEmpty());
+        List<String> kept = counts();
+
+        forEachKey("orders.count");
+        stage.runFor(1_000);
+
+        // Only rows that had moved to the group can be lost with it.
+        assertThat(kept).isSubsetOf(moves && group == 1 ? List.of("0", "1") : List.of("1"));
+        assertThat(counts())
+                .isEqualTo(kept.stream()
+                        .map(count -> String.valueOf(Integer.parseInt(count) + 1))
+                        .toList());
+        stage.assertUnharmed();
     }
 
     @Test
@@ -224,10 +272,18 @@ class LostMajorityTest {
         IntStream.of(groups)
                 .flatMap(group -> IntStream.of(3 * group + 1, 3 * group + 2))
                 .mapToObj(cluster::machine)
-                .forEach(machine -> {
-                    machine.kill();
-                    machine.drive().insert(new MemoryDisk());
-                });
+                .forEach(LostMajorityTest::loseDisk);
+    }
+
+    private static void loseDisk(Machine machine) {
+        machine.kill();
+        machine.drive().insert(new MemoryDisk());
+    }
+
+    private List<String> counts() {
+        return IntStream.range(0, KEYS)
+                .mapToObj(key -> fresh(CALLER, "counts.get", key))
+                .toList();
     }
 
     private void force(int group) {
