@@ -1,0 +1,44 @@
+# Bug 44: after a forced election, new messages vanished and a shard had two homes
+
+Found by the tester of the operator's tools (a model).
+
+## How it showed
+
+A group lost two of three disks, and the third was behind. Afterwards, with `status` healthy, five of eight new messages never ran, a
+queue stood still for good, one counter answered 1, 1, 2, 2, and a follower kept rows that were gone. The same followed with no
+command, if all three replicas started and only the stale one had a disk.
+
+## Cause
+
+One group's history went back, and nothing compared it with what the other groups had heard from it.
+
+## Fix
+
+An election that is forced, or whose whole disks are too few to meet every majority, leaps a million terms (`Campaign.mayLoseEntries`).
+Any later leader sees from its term that there was one (`Setback`), and marks the group as apart in its `Deployment` row, which every
+read checks. It takes no update, message, move or resharding, and gives no changes to followers, who then begin again.
+
+Its leader asks each other group for its counts of messages, homes and releases (`Rejoiner`). That group answers only in a term that
+began after the mark, so no inbox or step in memory can come of the lost entries. `Squaring` then changes the marked group alone: it
+gives up its moves, repeats lost reshardings, takes the others' word on each shard (`Ownership`), raises its counts and leaps its
+ids. The next term serves. If a deployment was lost, it stays apart, and `status` says to deploy again.
+
+Refusing for good, with a restore as the way back, was the other way. A restore would have needed the same squaring, and would have
+cost every group its keys and tokens even when nothing was lost.
+
+## Test
+
+`LostMajorityTest`. Its cases of messages, moves and followers were seen to fail with no group ever kept apart.
+
+## Scripts
+
+`forced-election-swallows-messages`, `-two-homes`, `-blocks-queue` and `-follower` pass unchanged, also with `CONTROL=1`, and so does
+`forced-election-old-term`.
+
+## Cost
+
+After such an election the group needs a leader in every other group before it serves, and each of them holds one election. Ids leap.
+There is one new row, a fourth format of the deployment's row while a group is apart, and one new link message. All begin at cluster
+version 3, so a cluster that came from 0.2.0 is protected only after `stillframe upgrade`.
+
+A timer or a handler whose run was among the lost updates may run again. A read's token from the lost history is still taken.
