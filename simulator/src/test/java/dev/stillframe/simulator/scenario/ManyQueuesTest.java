@@ -44,6 +44,7 @@ class ManyQueuesTest {
             """);
 
     private long mostFired;
+    private long mostForgotten;
 
     @Test
     void timersOfManyShardsThatFallDueTogetherTakeManyBlocks() {
@@ -87,16 +88,26 @@ class ManyQueuesTest {
         IntStream.range(0, 48).forEach(i -> stage.update(0, "front.load", 2 * i).result());
         stage.cluster.await("every message to be handled", () -> stage.count(Counter.MESSAGES_HANDLED) == 48_000);
         long full = stateBytes(sender);
-        // Its worker is away when the acknowledgements come, so that they all wait for one block.
+        // It parses the call, and then is cutting its block when the acknowledgements come, so all wait for the next.
         sender.processor().slowJobsBy(800_000);
         stage.startUpdate(0, "front.load", 1, null);
-        stage.runFor(50);
+        stage.runFor(900);
         sender.processor().slowJobsBy(0);
         stage.cluster.network().heal();
 
-        stage.cluster.await("some to be forgotten", () -> stateBytes(sender) < full * 9 / 10);
-        assertThat(stateBytes(sender)).isGreaterThan(full / 2);
+        stage.cluster.observe(new Observer() {
+            private long before = full;
+
+            @Override
+            public void turned(Machine machine) {
+                long now = stateBytes(sender);
+                mostForgotten = Math.max(mostForgotten, before - now);
+                before = now;
+            }
+        });
+
         stage.cluster.await("all to be forgotten", () -> stateBytes(sender) < full / 10);
+        assertThat(mostForgotten).isBetween(full / 4, full / 2);
     }
 
     private static long stateBytes(Machine machine) {
