@@ -22,6 +22,8 @@ refuses a version in which that differs for an update's shard key, or for any pa
 change. It compares operations and constants, not their order or the conditions around them, so a change of only those in a
 constructor that already alters the key is not seen. A rollback is not refused for this.
 
+Bug 177 has since made order, conditions and lambdas count.
+
 ## Test
 
 `KeyLifeTest` and `AlteredShardKeysTest`. Three and six of their cases were seen to fail without the fixes. The others show

@@ -1,22 +1,19 @@
 package dev.stillframe.core.sandbox;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
-import org.objectweb.asm.tree.IincInsnNode;
-import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
-import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -27,14 +24,17 @@ import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
  * What records' constructors make each component of: the arguments, constants and operations that flow into it, also through
- * the jar's static methods. Checks, other components and the names of those methods do not count, so two versions with one
- * recipe very likely make the same value.
+ * the jar's static methods. Checks, other components and the names of those methods do not count. That says all only of a
+ * straight line of operations on strings and numbers. Any other recipe is the {@link Listing} of the whole constructor.
  */
 final class Recipes {
     private static final int MOST_DEPTH = 8;
 
     /** Stands for what a method returns, among the fields that it sets. */
     private static final String RESULT = "";
+
+    /** Among a value's sources, it says that they do not tell how the value is made. */
+    private static final AbstractInsnNode OPAQUE = new InsnNode(Opcodes.NOP);
 
     private final Classes classes;
     private final Map<MethodNode, Map<String, Set<AbstractInsnNode>>> traced = new HashMap<>();
@@ -58,12 +58,32 @@ final class Recipes {
 
     private void add(ClassNode type, MethodNode constructor, Map<String, Set<String>> all) {
         trace(type, constructor).forEach((component, sources) -> {
-            Set<String> recipe =
-                    sources.stream().map(source -> describe(source, type)).collect(Collectors.toUnmodifiableSet());
-            if (!recipe.equals(Set.of(component))) {
-                all.put(Bytecode.javaName(type.name) + "." + component, recipe);
+            List<String> recipe = sources.stream().allMatch(this::isPlain)
+                    ? sources.stream().map(source -> describe(source, type)).toList()
+                    : List.of(Listing.digestOf(classes, type, constructor));
+            if (!recipe.equals(List.of(component))) {
+                all.put(Bytecode.javaName(type.name) + "." + component, Set.of(String.join("\n", recipe)));
             }
         });
+    }
+
+    /** Whether it runs none of the jar's code, and makes nothing that another statement could change. */
+    private boolean isPlain(AbstractInsnNode source) {
+        return switch (source) {
+            case MethodInsnNode call -> classes.get(call.owner) == null && returnsPlainValue(call.desc);
+            case InvokeDynamicInsnNode dynamic -> dynamic.name.equals("makeConcatWithConstants");
+            case FieldInsnNode field -> classes.get(field.owner) == null;
+            default ->
+                switch (source.getOpcode()) {
+                    case Opcodes.NOP, Opcodes.NEW, Opcodes.NEWARRAY, Opcodes.ANEWARRAY, Opcodes.MULTIANEWARRAY -> false;
+                    default -> true;
+                };
+        };
+    }
+
+    private static boolean returnsPlainValue(String descriptor) {
+        Type result = Type.getReturnType(descriptor);
+        return result.getSort() < Type.ARRAY || result.equals(Type.getType(String.class));
     }
 
     private Map<String, Set<AbstractInsnNode>> trace(ClassNode type, MethodNode method) {
@@ -86,19 +106,7 @@ final class Recipes {
         if (source instanceof VarInsnNode parameter) {
             return parameter.var < 0 ? "this" : record.recordComponents.get(parameter.var).name;
         }
-        return source.getOpcode() + " "
-                + switch (source) {
-                    case MethodInsnNode call -> call.name + call.desc;
-                    case FieldInsnNode field -> field.name;
-                    case LdcInsnNode constant -> constant.cst;
-                    case IntInsnNode number -> number.operand;
-                    case IincInsnNode increment -> increment.incr;
-                    case InvokeDynamicInsnNode dynamic ->
-                        Arrays.stream(dynamic.bsmArgs)
-                                .filter(String.class::isInstance)
-                                .toList();
-                    default -> "";
-                };
+        return Listing.describe(source);
     }
 
     /** Gives each value all the instructions that it comes from. A load stands for the parameter of that number. */
@@ -151,6 +159,12 @@ final class Recipes {
             return resultOf(call).map(sources -> inlined(sources, made, values)).orElseGet(() -> joined(made, values));
         }
 
+        /** Which way it came depends on a condition. */
+        @Override
+        public SourceValue merge(SourceValue first, SourceValue second) {
+            return first.equals(second) ? first : new SourceValue(Math.min(first.size, second.size), OPAQUE);
+        }
+
         @Override
         public void returnOperation(AbstractInsnNode instruction, SourceValue value, SourceValue expected) {
             output(RESULT, value);
@@ -169,12 +183,12 @@ final class Recipes {
         }
 
         private void output(String name, SourceValue value) {
-            outputs.computeIfAbsent(name, _ -> new HashSet<>()).addAll(value.insns);
+            outputs.merge(name, value.insns, (first, second) -> first.equals(second) ? first : Set.of(OPAQUE));
         }
 
         private static SourceValue inlined(
                 Set<AbstractInsnNode> callees, SourceValue made, List<? extends SourceValue> arguments) {
-            Set<AbstractInsnNode> sources = new HashSet<>();
+            Set<AbstractInsnNode> sources = new LinkedHashSet<>();
             for (AbstractInsnNode source : callees) {
                 sources.addAll(
                         source instanceof VarInsnNode parameter ? arguments.get(parameter.var).insns : Set.of(source));
@@ -183,7 +197,7 @@ final class Recipes {
         }
 
         private static SourceValue joined(SourceValue made, List<? extends SourceValue> operands) {
-            Set<AbstractInsnNode> sources = new HashSet<>(made.insns);
+            Set<AbstractInsnNode> sources = new LinkedHashSet<>(made.insns);
             operands.forEach(operand -> sources.addAll(operand.insns));
             return new SourceValue(made.size, sources);
         }

@@ -3,6 +3,7 @@ package dev.stillframe.core.app;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,6 +51,36 @@ class AlteredShardKeysTest {
             """)
     void itMayChangeAllElse(String before, String after) throws InvalidApplication {
         assertThat(obstacles("ORDER", before, after)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            buyer = Optional.of(buyer).map(name -> name.%s()).get();                                         | trim | strip
+            buyer = Optional.of(buyer).map(String::%s).get();                                                | trim | strip
+            class Rule { String of(String name) { return name.%s(); } } buyer = new Rule().of(buyer);        | trim | strip
+            enum Rule { A; String of(String name) { return name.%s(); } } buyer = Rule.A.of(buyer);          | trim | strip
+            class Rule { static final String END = " x".%s(); } buyer = buyer + Rule.END;                    | trim | strip
+            var text = new StringBuilder(); text.append(%s); buyer = text.toString();                        | buyer | seller
+            char[] letters = buyer.toCharArray(); letters[0] = %s; buyer = String.valueOf(letters);          | 65 | 66
+            if (buyer.length() > %s) { buyer = buyer.substring(0, 2); }                                      | 3 | 4
+            buyer = buyer.%s;                                               | trim().substring(1) | substring(1).trim()
+            """)
+    void theChangeIsSeenWhereverItLies(String body, String before, String after) throws InvalidApplication {
+        assertThat(obstacles("ORDER", body.formatted(before), body.formatted(before)))
+                .isEmpty();
+        aConstructorMayNotMakeAnotherKey("ORDER", body.formatted(before), body.formatted(after), "orders.place");
+    }
+
+    @Test
+    void aRecordWhoseKeyComesFromALambdaMayGainAField() throws InvalidApplication {
+        String body =
+                "String given = buyer; buyer = Optional.ofNullable(given).map(name -> name.trim()).orElse(seller);";
+        String wider = SHOP.replace("record Order(", "record Order(long cents, ")
+                .replace("ORDER", body)
+                .replace("TENANT", "");
+
+        assertThat(Program.load(TestJars.compile(wider), 1).incompatibilities(load("ORDER", body), false, true))
+                .isEmpty();
     }
 
     private static List<String> obstacles(String where, String before, String after) throws InvalidApplication {

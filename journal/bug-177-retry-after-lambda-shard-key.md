@@ -1,0 +1,30 @@
+# Bug 177: A keyed retry ran twice after a shard key was normalized in a lambda
+
+Found by the tester of the fixes to updates (a model). It is a gap in the fix of bug 55.
+
+## How it showed
+
+`deploy` accepted a constructor that lower-cased the key inside a lambda. 12 orders, each retried under its key, left 23 rows.
+
+## Cause
+
+`Recipes` compared a set of the operations that flow into the key. It missed lambdas, instance methods, the jar's constants,
+changes to a builder or an array, conditions and order.
+
+## Fix
+
+The flow is trusted only for a straight line of operations on strings and numbers, and its order now counts. For any other key,
+`Listing` compares every instruction of the constructor and of the jar's code that it leads to. Not seen is the jar's code that
+only the JDK calls on an argument, such as the `toString` of another component that is joined into the key.
+
+## Test
+
+`AlteredShardKeysTest.theChangeIsSeenWhereverItLies`. All nine cases were seen to fail without the fix.
+
+## Scripts
+
+`retry-after-lambda-shard-key` passes by the refusal. Its control passes.
+
+## Cost
+
+A constructor that makes its shard key in such a way cannot change its checks either. Its record may still gain fields.
