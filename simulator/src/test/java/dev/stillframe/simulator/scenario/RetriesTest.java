@@ -127,6 +127,17 @@ class RetriesTest {
         assertThat(outcome("accounts-5.next", "{}", "key")).isEqualTo("not_found");
     }
 
+    @Test
+    void aKeyThatNamesAServiceOfOneShardIsFoundAfterASplit() {
+        stage = new Stage(OLD, 1);
+        reshard(0, 1);
+        long first = Long.parseLong(outcome("accounts.next", "{}", "key"));
+        reshard(0, 2);
+
+        assertThat(outcome("accounts.next", "{}", "key")).isEqualTo(String.valueOf(first));
+        assertThat(outcome("accounts.next", "{}", "other")).isEqualTo("bad_request");
+    }
+
     private List<String> callTheNewVersion(String key) {
         return List.of(
                 outcome("accounts.pay", payment(0, 500), key + " 0"),

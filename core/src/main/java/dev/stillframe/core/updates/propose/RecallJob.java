@@ -53,9 +53,12 @@ record RecallJob(Ticket ticket, Request request) implements Job {
         return true;
     }
 
-    /** A call with a shard key may have its receipt in any shard of its service. Any other's is in the one that it names. */
+    /**
+     * A call with a shard key may have its receipt in any shard of its service. Any other's is in the one that it names, and
+     * a service's own name means the first while that is the only one.
+     */
     private @Nullable Receipt find(Cut cut, String shard, Identity.Key key) {
-        if (shard.equals(request.service())) {
+        if (shard.equals(request.service()) || shard.equals(request.service() + "-0")) {
             return cut.findReceipt(shard, key);
         }
         Receipt receipt = serviceOf(shard).equals(serviceOf(request.service())) ? cut.findReceipt(shard, key) : null;
