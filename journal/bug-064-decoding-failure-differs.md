@@ -18,6 +18,9 @@ A `Conclusion` says whether it is a refusal, whatever its code. An answer that t
 refuses the whole request too, where its constructor's exception could be caught. For an update that begins at cluster
 version 3, since 0.2.0 must reproduce its blocks until then.
 
+The first fix caught only a `RuntimeException`, so an `AssertionError` from an answer's constructor could still be caught. It
+now refuses too. `soDoesOneWhoseConstructorThrowsAnError`, in the test below, was seen to fail without that.
+
 ## Test
 
 `HalfDeployedTest.oneThatCannotBeDecodedRefusesAReadAndAnUpdateAlike`. Both cases were seen to fail without the fix.

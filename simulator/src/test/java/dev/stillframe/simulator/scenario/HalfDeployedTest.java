@@ -21,7 +21,7 @@ class HalfDeployedTest {
                 static String attempt(Context cx, String what) {
                     try {
                         return what.equals("argument") ? cx.call(Orders::take, new Name("VERSION")) : cx.call(Orders::give, 0).text();
-                    } catch (RuntimeException e) {
+                    } catch (Throwable e) {
                         return "caught";
                     }
                 }
@@ -57,8 +57,8 @@ class HalfDeployedTest {
             }
             """;
 
-    private static final byte[] OLD = jar("old", "new", "PLACED");
-    private static final byte[] NEW = jar("new", "old", "PLACED, SENT");
+    private static final byte[] OLD = jar(SOURCE, "old", "new", "PLACED");
+    private static final byte[] NEW = jar(SOURCE, "new", "old", "PLACED, SENT");
 
     private final Stage stage = new Stage(OLD, 2);
 
@@ -70,6 +70,17 @@ class HalfDeployedTest {
 
         assertThat(stage.read(0, "front.look", what).outcome()).isEqualTo("service_error");
         assertThat(stage.update(0, "front.change", what).outcome()).isEqualTo("service_error");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'argument'", "'answer'"})
+    void soDoesOneWhoseConstructorThrowsAnError(String what) {
+        String source = SOURCE.replace("IllegalArgumentException", "AssertionError");
+        Stage strict = new Stage(jar(source, "old", "new", "PLACED"), 2);
+        strict.upgradeAllBut(0, jar(source, "new", "old", "PLACED"));
+
+        assertThat(strict.read(0, "front.look", what).outcome()).isEqualTo("service_error");
+        assertThat(strict.update(0, "front.change", what).outcome()).isEqualTo("service_error");
     }
 
     @Test
@@ -89,8 +100,8 @@ class HalfDeployedTest {
         stage.assertUnharmed();
     }
 
-    private static byte[] jar(String version, String refused, String states) {
+    private static byte[] jar(String source, String version, String refused, String states) {
         return TestJars.compile(
-                SOURCE.replace("VERSION", version).replace("REFUSED", refused).replace("STATES", states));
+                source.replace("VERSION", version).replace("REFUSED", refused).replace("STATES", states));
     }
 }

@@ -31,7 +31,7 @@ public final class Arguments {
     }
 
     /** The refusal of a caller that cannot decode what a method has returned. */
-    public static Failure ofUnreadableAnswer(ServiceMethod callee, RuntimeException cause) {
+    public static Failure ofUnreadableAnswer(ServiceMethod callee, Throwable cause) {
         return cause instanceof UnknownNameException unknown
                 ? ofAnotherRelease(unknown)
                 : new Failure(

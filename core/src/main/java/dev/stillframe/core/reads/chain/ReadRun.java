@@ -360,7 +360,11 @@ final class ReadRun extends Run implements Read, Call.Asker {
             }
             Allowance apart = Budget.of(host.limits).allowance();
             return cast(own.fromBytes(callee.shard.program().metered(apart, () -> codec.toBytes(callee.value))));
-        } catch (RuntimeException e) {
+        } catch (VirtualMachineError e) {
+            // The meter makes this over_budget.
+            throw e;
+        } catch (Throwable e) {
+            proceed();
             chain.refuse(Arguments.ofUnreadableAnswer(callee.method, e));
             return halt();
         }

@@ -301,7 +301,11 @@ final class UpdateRun extends Run implements Update {
         proceed();
         try {
             return kept.readAnswer(read.result(), bytes);
-        } catch (RuntimeException e) {
+        } catch (VirtualMachineError e) {
+            // The meter makes this over_budget.
+            throw e;
+        } catch (Throwable e) {
+            proceed();
             if (regime.version() < Version.THIRD && !(e instanceof UnknownNameException)) {
                 // Earlier releases let the code catch this, and they must reproduce the block.
                 throw e;
