@@ -17,6 +17,8 @@ nothing.
 time three times running, over 1,000 rounds at least and with none held up, fails as `over_budget`, with advice to use
 `askEach`. An outage or a slow group holds a round up, and so fails no message.
 
+Bug 175 has replaced this verdict with a count of one try's rounds.
+
 ## Test
 
 `LongHandlersTest`. `oneThatCanNeverFinishFailsAndLetsTheNextRun` was seen to fail without the fix. The other case keeps a

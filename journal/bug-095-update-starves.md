@@ -17,6 +17,8 @@ kept its place at the head of the queue however young its next message was, so t
 A try whose questions change with the group's count of ids begins again and claims that count (`Premises`). A channel's job
 that has handled a message goes to the back of the queue.
 
+Bug 176 has since bounded how long others wait for a claim on ids.
+
 ## Test
 
 `PremisesTest.oneThatPassesANewIdToAReadIsNotStarvedByOthersThatMakeIds` and `handlersWaitForAnOlderUpdatesClaim`. Both were

@@ -50,6 +50,20 @@ class LongHandlersTest {
     }
 
     @Test
+    void oneThatFitsOnAnIdleClusterWaitsWhileEveryBlockIsALittleSlow() {
+        stage.update(0, "orders.place", 150).result();
+        for (int stall = 0; stall < 900; stall++) {
+            stage.cluster.group(0).forEach(Machine::pause);
+            stage.runFor(40);
+            stage.cluster.group(0).forEach(Machine::resume);
+            stage.runFor(5);
+        }
+        assertThat(stage.read(0, "orders.heard", "{}").outcome()).isEqualTo("[]");
+
+        stage.awaitOutcome(0, "orders.heard", "{}", "['done']");
+    }
+
+    @Test
     void oneThatAnOutageHoldsUpWaitsHoweverManyCallsItMakesMeanwhile() {
         stage.cluster.group(2).forEach(Machine::kill);
         stage.update(0, "orders.place", 80).result();

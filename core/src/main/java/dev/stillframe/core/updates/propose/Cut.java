@@ -92,6 +92,7 @@ final class Cut {
     private long wantedSeal;
     private boolean wanted;
     private boolean closed;
+    private boolean turnsWaived;
     private boolean reshardKnown;
     private @Nullable Reshard reshard;
     private @Nullable List<Shelf> shelves;
@@ -344,6 +345,15 @@ final class Cut {
 
     void claim(Claim claim) {
         claims.add(claim);
+    }
+
+    /** An update has gone ahead of the claims on ids and the time. The others go with it, so that the next try has peace. */
+    void waiveTurns() {
+        turnsWaived = true;
+    }
+
+    boolean areTurnsWaived() {
+        return turnsWaived;
     }
 
     /** A claim that {@code binds} a transaction, which was tried at a frame and would spoil the try behind that claim. */

@@ -38,14 +38,6 @@ final class InboxJob implements Job {
     /** Each message waits this long before it overfills a queue, which bounds how fast that queue can grow. */
     private static final long STUCK_MICROS = 200_000;
 
-    /**
-     * A handler that has run out of time this often, after this many rounds of calls in all with none held up, makes too many
-     * ever to finish.
-     */
-    private static final int MOST_VAIN_TRIALS = 3;
-
-    private static final int MOST_VAIN_ROUNDS = 1_000;
-
     private final Leading leading;
     private final Node node;
     private final Channel channel;
@@ -65,8 +57,7 @@ final class InboxJob implements Job {
     // These are about the next message.
     private @Nullable Trial trial;
     private long triedSequence;
-    private int vainTrials;
-    private int vainRounds;
+    private boolean needsLonger;
     private @Nullable String cause;
     private @Nullable ShrinkSearch search;
     private long retryAt;
@@ -80,8 +71,11 @@ final class InboxJob implements Job {
     }
 
     static Trial trialOf(Leading leading, Message message) {
-        Node node = leading.node();
-        return new Trial(leading, message.stamp(), node.now() + node.limits().micros(Limit.MAX_DEADLINE_MS))
+        return trialOf(leading, message, leading.node().limits().micros(Limit.MAX_DEADLINE_MS));
+    }
+
+    private static Trial trialOf(Leading leading, Message message, long allowedMicros) {
+        return new Trial(leading, message.stamp(), leading.node().now() + allowedMicros)
                 .noEarlierThan(message.letter().dueMicros());
     }
 
@@ -210,12 +204,12 @@ final class InboxJob implements Job {
 
     private boolean handle(Cut cut, Message message) {
         if (triedSequence != message.sequence()) {
-            vainTrials = 0;
-            vainRounds = 0;
+            needsLonger = false;
         }
         // A block that is discarded can make an earlier message the next again, and a trial is of one message only.
         if (trial == null || triedSequence != message.sequence()) {
-            trial = trialOf(leading, message);
+            trial = trialOf(
+                    leading, message, (needsLonger ? 2 : 1) * node.limits().micros(Limit.MAX_DEADLINE_MS));
             triedSequence = message.sequence();
         }
         try {
@@ -224,20 +218,22 @@ final class InboxJob implements Job {
                 return heir != null && passOn(cut, message, heir);
             }
             Trial.Ready ready = trial.attempt(cut, taskOf(leading, message));
+            if (trial.rounds() > mostRounds()) {
+                return fail(cut, message, tooManyRounds(message));
+            }
             Reshard reshard = cut.reshard();
             boolean draining = reshard != null && reshard.drains(channel);
             return ready != null && (draining || !cut.holdsMessagesOf(ready.execution())) && admit(cut, message, ready);
         } catch (Refusal e) {
-            return refused(cut, message, isHopeless(e.failure()) ? tooManyRounds(message) : e.failure());
+            // One that has come this far may have too many rounds, which only a longer trial can show.
+            needsLonger = trial.rounds() > mostRounds() / 4;
+            return refused(cut, message, e.failure());
         }
     }
 
-    /** Counts a trial that ran out of time though nothing held it up, and returns whether there have been too many. */
-    private boolean isHopeless(Failure failure) {
-        int rounds = trial != null && failure.code() == Code.DEADLINE ? trial.unhinderedRounds() : 0;
-        vainTrials = rounds == 0 ? 0 : vainTrials + 1;
-        vainRounds = rounds == 0 ? 0 : vainRounds + rounds;
-        return vainTrials >= MOST_VAIN_TRIALS && vainRounds >= MOST_VAIN_ROUNDS;
+    /** Each round of calls takes a block, so no more fit in a handler's time, however idle the cluster is. */
+    private long mostRounds() {
+        return node.limits().micros(Limit.MAX_DEADLINE_MS) / node.settings().blockIntervalMicros();
     }
 
     private Failure tooManyRounds(Message message) {

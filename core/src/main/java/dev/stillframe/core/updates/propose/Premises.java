@@ -43,6 +43,19 @@ record Premises(
         return new Premises(reads, List.of(), false, timedShard);
     }
 
+    Premises rows() {
+        return new Premises(reads, calledReads, false, null);
+    }
+
+    /** The ids and the time, without the rows. */
+    Premises turn() {
+        return new Premises(List.of(), List.of(), ids, timedShard);
+    }
+
+    boolean needTurn() {
+        return ids || timedShard != null;
+    }
+
     Premises withIds() {
         return new Premises(reads, calledReads, true, timedShard);
     }

@@ -77,6 +77,7 @@ final class Trial implements Answers {
         /** The group's count of ids when it last asked. */
         long ids;
 
+        int rounds;
         long answerBytes;
         long heldBytes;
 
@@ -110,7 +111,6 @@ final class Trial implements Answers {
     /** Until when it waits for any claim. */
     private final long patientUntil;
 
-    private final Rounds rounds;
     private final List<Conclusion> used = new ArrayList<>();
     private final Set<Question> missing = new LinkedHashSet<>();
     private @Nullable Try current;
@@ -127,6 +127,9 @@ final class Trial implements Answers {
     /** The frame of the last claim that it waited for. */
     private long yieldedFrame = RecentWrites.NO_FRAME;
 
+    /** Until when it waits for claims on ids or the time, once it has begun to. */
+    private long yieldsTurnUntil = Long.MAX_VALUE;
+
     /** {@code after} is the stamp that the update depends on. */
     Trial(Leading leading, long after, long deadlineAt) {
         this(leading, after, deadlineAt, Long.MAX_VALUE);
@@ -138,7 +141,6 @@ final class Trial implements Answers {
         this.node = leading.node();
         this.after = after;
         this.deadlineAt = deadlineAt;
-        this.rounds = new Rounds(node.now(), deadlineAt);
         // It keeps time for its commit and a reply that a silent group holds up, but always waits for a quick chain.
         long allowed = deadlineAt - node.now();
         this.patientUntil =
@@ -149,9 +151,9 @@ final class Trial implements Answers {
         return claiming;
     }
 
-    /** See {@link Rounds#unhindered}. */
-    int unhinderedRounds() {
-        return rounds.unhindered(node.now());
+    /** How many rounds of calls its try has started, each after the answers to the last. */
+    int rounds() {
+        return current == null ? 0 : current.rounds;
     }
 
     long heldBytes() {
@@ -177,7 +179,7 @@ final class Trial implements Answers {
             begin(cut, cut.stamp());
         }
         if (current != null && hasConflict(current)) {
-            restart(cut);
+            restart(cut, cut.stamp());
         }
         if (current != null && wasOutrunByTheClock(current, cut)) {
             begin(cut, cut.stamp());
@@ -211,7 +213,7 @@ final class Trial implements Answers {
     private void claim(Cut cut, Try attempt, boolean carried) {
         if (!attempt.awaitsSilentGroup) {
             var read = new Premises(reads, attempt.calledReads, false, null);
-            for (Premises premises : List.of(read, lost)) {
+            for (Premises premises : List.of(read, lost.rows(), lost.turn())) {
                 Premises claimed = waiting ? premises : premises.shared();
                 cut.claim(new Cut.Claim(claimed, attempt.frame, attempt.awaited, carried));
             }
@@ -310,8 +312,10 @@ final class Trial implements Answers {
         }
         reads = execution.transaction().reads();
         Try attempt = current != null ? current : begin(cut, firstFrame(cut));
-        if (hasChanged(reads, attempt) || hasLostIdsOrTime(cut, attempt, execution.transaction(), overtaken)) {
-            restart(cut);
+        boolean changed = hasChanged(reads, attempt);
+        if (changed || hasLostIdsOrTime(cut, attempt, execution.transaction(), overtaken)) {
+            // Other ids need no other frame, for which it would wait for a slow group again.
+            restart(cut, changed || lost.timedShard() != null ? cut.stamp() : attempt.frame);
             return run(cut, maker);
         }
         if (!missing.isEmpty()) {
@@ -377,12 +381,33 @@ final class Trial implements Answers {
             return new Ready(execution, new Inputs(time, at, answers, thrown));
         }
         long frame = at == null ? RecentWrites.NO_FRAME : at.frame();
-        Cut.Claim spoilt = cut.claimAgainst(execution.transaction(), frame, claim -> yieldsTo(claim, at));
+        // Updates that share no row need ids and the time too, and any number of claimants may wait for a slow group.
+        boolean outOfTurn = cut.areTurnsWaived() || (yieldsTurnUntil != Long.MAX_VALUE && hasYieldedEnough(cut));
+        Cut.Claim spoilt = cut.claimAgainst(
+                execution.transaction(),
+                frame,
+                claim -> !(outOfTurn && claim.premises().needTurn()) && yieldsTo(claim, at));
         if (spoilt != null) {
             yieldedFrame = spoilt.frame();
+            if (spoilt.premises().needTurn()) {
+                yieldsTurnUntil =
+                        Math.min(yieldsTurnUntil, node.now() + node.limits().micros(Limit.HOLD_MS) / 2);
+            }
             return null;
         }
+        if (outOfTurn) {
+            cut.waiveTurns();
+        }
         return new Ready(execution, new Inputs(time, at, answers, null));
+    }
+
+    /** Its reply will wait for a late group too, though not for one that has long been silent. */
+    private boolean hasYieldedEnough(Cut cut) {
+        long hold = node.limits().micros(Limit.HOLD_MS);
+        return node.now() >= yieldsTurnUntil
+                || node.topology().groupNumbers().stream()
+                        .mapToLong(group -> cut.stamp() - cut.sealOf(group))
+                        .anyMatch(late -> late > hold / 2 && late <= 2 * hold);
     }
 
     /** Once its patience is spent, it waits only for groups that it has read itself: no other may make it late. */
@@ -398,26 +423,25 @@ final class Trial implements Answers {
                                         group != node.group() && at.heights().next(group) != group));
     }
 
-    private void restart(Cut cut) {
+    private void restart(Cut cut, long frame) {
         claiming = true;
         lost = lost.after(reads, current == null ? List.of() : current.calledReads);
         node.counters().increment(Counter.CONFLICTS);
         // Or each update that it has let through would make it claim again, and stop the next.
         boolean awaitedSilentGroup = current != null && current.awaitsSilentGroup;
-        begin(cut, cut.stamp()).awaitsSilentGroup = awaitedSilentGroup;
+        begin(cut, frame).awaitsSilentGroup = awaitedSilentGroup;
     }
 
     private Try begin(Cut cut, long frame) {
         Catalog catalog = cut.run().catalog();
         current = new Try(frame, cut.timeAt(frame), Budget.of(node.limits()), catalog);
-        rounds.beginTry();
         cut.wantSeal(frame);
         return current;
     }
 
     private void askMissing(Cut cut, Try attempt, Task task) {
         attempt.ids = cut.run().ids();
-        rounds.add(node.now());
+        attempt.rounds++;
         hold(cut, attempt, task);
         missing.forEach(question -> ask(cut, attempt, task, question));
     }
