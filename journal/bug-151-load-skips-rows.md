@@ -7,4 +7,4 @@
 - **Fix.** A load asks for the shards with a read, which can store nothing, and takes them only from a `not_found`, whose text no service
   can choose. It checks their number. A shard refuses, unrun, a list that has rows of another shard, and the client sorts those anew.
 - **Test.** `BulkRowsTest`, which failed without the fix. The script is `load-skips-rows-in-reshard`.
-- **Cost.** A client can no longer send a shard a list of records whose `@ShardKey`s belong to other shards.
+- **Cost.** None, since bug 189 limited the check to the updates of a load.

@@ -13,6 +13,8 @@ const DEFAULT_DEADLINE_MS = 10_000;
 const MAX_DEADLINE_MS = 300_000;
 /** What a header would alter, and what looks like the escape of that. Either would make different keys one. */
 const ALTERED_IN_A_HEADER = /^ +| +$|[^ -~]+|%(?=[0-9A-F]{2})/g;
+/** Under such a key, a shard refuses rows that are not its own. */
+const LOAD_KEY_PREFIX = "stillframe-load-";
 const HALF_A_PAIR = /\p{Surrogate}/u;
 
 /** A cluster on loopback needs only its nodes. Any other needs a key and its authority too. */
@@ -121,7 +123,8 @@ export class StillframeClient {
     return new BulkLoad(
       service,
       (json) => this.#call(["read", service, method], json, {}, {}),
-      (target, json) => this.#call(["update", target, method], json, {}, { "Idempotency-Key": randomUUID() }),
+      (target, json) =>
+        this.#call(["update", target, method], json, {}, { "Idempotency-Key": LOAD_KEY_PREFIX + randomUUID() }),
     ).run(rows);
   }
 

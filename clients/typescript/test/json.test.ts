@@ -84,3 +84,7 @@ test("a Map is refused if two of its keys would be one, and sends a missing valu
   assert.throws(() => stringify(new Map<unknown, number>().set(1, 1).set("1", 2)), RangeError);
   assert.equal(stringify(new Map([["a", undefined]])), '{"a":null}');
 });
+
+test("a large decimal that arrives as a number goes back as the same decimal", () => {
+  assert.equal(stringify(parse("123456789000000000000.00")), "123456789000000000000");
+});

@@ -45,6 +45,7 @@ test("a load asks for the shards with a read, which can store nothing however la
     node.seen.map(({ path }) => path),
     ["/v1/read/books/load", "/v1/update/books-1/load"],
   );
+  assert.match(`${node.header("idempotency-key")[1]}`, /^stillframe-load-./);
 });
 
 test("a load takes no constructor's error, and no short list, for the shards of its rows", async (t) => {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -38,6 +39,11 @@ final class BulkLoad {
         this.service = service;
         this.read = read;
         this.update = update;
+    }
+
+    /** Under such a key, a shard refuses rows that are not its own. */
+    static String newKey() {
+        return "stillframe-load-" + UUID.randomUUID();
     }
 
     long run(Iterator<?> rows) {

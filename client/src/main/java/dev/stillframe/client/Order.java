@@ -10,8 +10,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.Spliterator;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +41,16 @@ final class Order {
 
     static List<Map.Entry<?, ?>> entriesOf(Map<?, ?> map) {
         List<Map.Entry<?, ?>> entries = new ArrayList<>(map.entrySet());
-        if (!hasOrder(map.keySet())) {
+        if (!(map instanceof SequencedMap) && !hasOrder(map.keySet())) {
             entries.sort(Comparator.comparing(Map.Entry::getKey, KEYS));
         }
         return entries;
     }
 
     private static boolean hasOrder(Set<?> set) {
-        return set.spliterator().hasCharacteristics(Spliterator.ORDERED);
+        return set instanceof SequencedSet
+                || set instanceof CopyOnWriteArraySet
+                || set.spliterator().hasCharacteristics(Spliterator.ORDERED);
     }
 
     private static String kindOf(Object key) {

@@ -97,7 +97,8 @@ public final class StillframeClient implements AutoCloseable {
         return new BulkLoad(
                         service,
                         batch -> call(false, service, method, batch, Options.DEFAULT),
-                        (target, batch) -> call(true, target, method, batch, Options.DEFAULT))
+                        (target, batch) -> call(
+                                true, target, method, batch, Options.DEFAULT.withIdempotencyKey(BulkLoad.newKey())))
                 .run(rows.iterator());
     }
 

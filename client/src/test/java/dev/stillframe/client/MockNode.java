@@ -117,7 +117,11 @@ final class MockNode implements AutoCloseable {
     }
 
     static Step refuse(String code) {
-        return verdict("{\"error\":{\"code\":\"" + code + "\",\"message\":\"because\"}}");
+        return refuse(code, "because");
+    }
+
+    static Step refuse(String code, String message) {
+        return verdict("{\"error\":{\"code\":\"" + code + "\",\"message\":\"" + message + "\"}}");
     }
 
     static Step reject(long frame) {

@@ -21,6 +21,7 @@ import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.UnsupportedTypeException;
 import java.time.LocalDate;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +186,20 @@ class OwnRecordsTest {
         ranked.put("a", Set.of());
 
         assertThat(Json.write(ranked)).asString(UTF_8).isEqualTo("{\"z\":[3,1,2],\"a\":[]}");
+    }
+
+    @Test
+    void soDoesAViewOfOne() {
+        assertThat(Json.write(new LinkedHashSet<>(List.of(2, 3, 1)).reversed()))
+                .asString(UTF_8)
+                .isEqualTo("[1,3,2]");
+        assertThat(Json.write(Collections.unmodifiableSortedMap(new TreeMap<>(Map.of(1, 0, 2, 0)))
+                        .reversed()))
+                .asString(UTF_8)
+                .isEqualTo("{\"2\":0,\"1\":0}");
+        assertThat(Json.write(new CopyOnWriteArraySet<>(List.of(2, 1))))
+                .asString(UTF_8)
+                .isEqualTo("[2,1]");
     }
 
     private static Object read(String result, Class<?> type) {

@@ -353,6 +353,19 @@ class StillframeClientTest {
     }
 
     @Test
+    void aLoadAsksWithAReadAndMarksItsUpdates() throws IOException {
+        Step shards = MockNode.refuse("not_found", "the shards of its rows are [1]");
+        MockNode node = node(shards, answer(1, "null"));
+
+        client(node.url()).load("books", "load", List.of(1));
+
+        assertThat(node.seen)
+                .map(MockNode.Seen::path)
+                .containsExactly("/v1/read/books/load", "/v1/update/books-1/load");
+        assertThat(node.seen.getLast().header("Idempotency-Key")).startsWith("stillframe-load-");
+    }
+
+    @Test
     void aKeyWithHalfASurrogatePairIsRefused() {
         assertThatThrownBy(() -> Options.DEFAULT.withIdempotencyKey("cut-\ud83d"))
                 .hasMessageContaining("half a surrogate pair");

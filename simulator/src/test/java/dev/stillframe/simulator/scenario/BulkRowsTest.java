@@ -37,6 +37,7 @@ class BulkRowsTest {
             }
             """);
 
+    private static final String LOAD = "stillframe-load-";
     private static final List<Integer> IDS = IntStream.range(0, 32).boxed().toList();
 
     private final Stage stage = new Stage(JAR, 2);
@@ -60,8 +61,15 @@ class BulkRowsTest {
 
     @Test
     void aShardRefusesAnothersRowsUnrun() {
-        assertThat(stage.update(0, "books-0.load", rowsOfFirstShard()).code()).isEqualTo("ok");
-        assertThat(stage.update(0, "books-0.load", rows(IDS)).code()).isEqualTo("not_found");
+        assertThat(load(rowsOfFirstShard(), LOAD + 1)).isEqualTo("ok");
+        assertThat(load(rows(IDS), LOAD + 2)).isEqualTo("not_found");
+    }
+
+    /** They may be another service's, which the update sends on. */
+    @Test
+    void butOnlyInALoad() {
+        assertThat(load(rows(IDS), "payroll")).isEqualTo("ok");
+        assertThat(load(rows(IDS), null)).isEqualTo("ok");
     }
 
     @Test
@@ -70,7 +78,7 @@ class BulkRowsTest {
         stage.cluster.administer(0, 0, new Command.ReshardService("books", 4), _ -> {});
         List<Stage.Reply> loads = new ArrayList<>();
         for (int round = 0; round < 300; round++) {
-            loads.add(stage.startUpdate(round % 6, "books-0.load", rows, "key " + round));
+            loads.add(stage.startUpdate(round % 6, "books-0.load", rows, LOAD + round));
             stage.runFor(5);
         }
 
@@ -78,6 +86,10 @@ class BulkRowsTest {
         assertThat(loads)
                 .filteredOn(load -> load.code().equals("ok"))
                 .allMatch(load -> load.result().asInt() == 2);
+    }
+
+    private String load(String rows, String key) {
+        return stage.await(stage.startUpdate(0, "books-0.load", rows, key)).code();
     }
 
     private String rowsOfFirstShard() {

@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Updates that cannot be served in time are refused at once, and take nothing that others need. */
 class WaitingUpdatesTest {
@@ -22,6 +24,8 @@ class WaitingUpdatesTest {
                 static final Table<Integer, Integer> NOTES = Table.of("notes", Integer.class, Integer.class);
 
                 @Exposed public static void put(Update cx, int key) { cx.put(NOTES, key, key); }
+
+                @Exposed public static void copy(Update cx, int key) { cx.put(NOTES, key, cx.call(Orders::get, key)); }
 
                 @Exposed public static void report(Update cx, int key) {
                     int sum = 0;
@@ -65,16 +69,28 @@ class WaitingUpdatesTest {
     }
 
     /** Each that waits holds a connection, and a node with this heap has 2,048. */
-    @Test
-    void thoseForAGroupThatIsDownLeaveMostConnectionsToOthers() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void thoseForAGroupThatIsDownLeaveMostConnectionsToOthers(int door) {
         stage.cluster.group(1).forEach(Machine::cutPower);
         List<Stage.Reply> orders = new ArrayList<>();
         for (int round = 0; round < 2_000; round++) {
-            orders.add(stage.startUpdate(0, "orders.place", round, null));
+            orders.add(stage.startUpdate(door, "orders.place", round, null));
             stage.runFor(2);
         }
 
         assertThat(orders).filteredOn(order -> !order.hasCome()).hasSizeLessThan(1_024);
+        assertThat(stage.update(0, "notes.put", 1).code()).isEqualTo("ok");
+    }
+
+    @Test
+    void aGroupIsNotTakenForDownBecauseItsUpdatesWaitForAnother() {
+        stage.cluster.group(1).forEach(Machine::pause);
+        for (int key = 0; key < 600; key++) {
+            stage.startUpdate(0, "notes.copy", key, null);
+        }
+        stage.runFor(750);
+
         assertThat(stage.update(0, "notes.put", 1).code()).isEqualTo("ok");
     }
 

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class Arguments {
     private static final String ANOTHER_RELEASE = "a value comes from another release: ";
 
+    private static final String LOAD_KEY_PREFIX = "stillframe-load-";
+
     private Arguments() {}
 
     /** For a value with an enum constant or a subtype that only its sender's release has. */
@@ -75,13 +77,12 @@ public final class Arguments {
         if (asksForShards) {
             throw namingShards(method, shardsOfRows(call, limits));
         }
-        if (request.update()
+        if (isPartOfLoad(request)
                 && shardsOfRows(call, limits).stream()
                         .anyMatch(shard -> shard != call.shard().index())) {
             throw new Refusal(
                     Code.NOT_FOUND,
-                    "some of these rows are not those of " + call.shard().name()
-                            + ": use a client's load, which sorts them");
+                    "some of these rows are not those of " + call.shard().name() + ": sort them again");
         }
         return call;
     }
@@ -142,6 +143,12 @@ public final class Arguments {
         return bulk != null && shard.service().isSharded() && call.argument() instanceof List<?> rows
                 ? convert(shard, limits, Code.BAD_REQUEST, () -> bulk.shardsOf(rows, shard.count()))
                 : List.of();
+    }
+
+    /** Other updates may take any records, such as those that they send on. The key tells, since it reaches every leader. */
+    private static boolean isPartOfLoad(Request request) {
+        String key = request.idempotencyKey();
+        return request.update() && key != null && key.startsWith(LOAD_KEY_PREFIX);
     }
 
     /** A client asks for the shards of an update's rows by sending it as a read. */

@@ -79,6 +79,11 @@ public final class Horizon {
         return node.topology().version() < Version.THIRD;
     }
 
+    /** Whether a group's last seal is well behind another's. One that has a majority seals even when it is idle. */
+    public boolean isLagging(int group) {
+        return table.isLagging(group);
+    }
+
     public boolean isCrowded() {
         return node.clock().now() < table.crowdedUntil();
     }

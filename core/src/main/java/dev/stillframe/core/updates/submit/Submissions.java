@@ -157,9 +157,11 @@ public final class Submissions {
         }
     }
 
-    /** Whether a group has had commands to settle for longer than a change of leader takes, and has settled none. */
+    /** Whether a group has had commands to settle for longer than a change of leader takes, and has neither settled one nor gone on sealing. */
     public boolean isStalled(int group) {
-        return counts[group] > 0 && node.now() - Math.max(openSince[group], settledAt[group]) >= STALL_MICROS;
+        return counts[group] > 0
+                && node.now() - Math.max(openSince[group], settledAt[group]) >= STALL_MICROS
+                && horizon.isLagging(group);
     }
 
     public long count(int group) {
