@@ -15,7 +15,7 @@ It chose a field whose hash happened to fit every stored row.
 
 Nothing is guessed, and `--key` is gone. A table declares its shard key, which must be part of its key, or that it is each shard's
 own. `Obstacles` refuses a table of which the program says nothing, and one of each shard's own that has rows. `Sorter` refuses a
-row that lies in the wrong shard. A table that the code only looks up by the shard key counts as declared (bug 6).
+row that lies in the wrong shard.
 
 ## Test
 

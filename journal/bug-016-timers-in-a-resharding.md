@@ -28,8 +28,9 @@ sorted" with those. All three tests of `OwnerlessTimersTest` were seen to fail w
 
 ## Scripts
 
-`merge-strands-timers` and `reshard-timer-order` pass, with the resharding done. They have no control. Until bug 6 was mended they
-could not be set up, since their tables declare nothing.
+`merge-strands-timers` and `reshard-timer-order` cannot be set up, since their tables declare nothing (bugs 5 and 179). Their
+replacements in `system-tests/src/test/scripts/` add `.shardedByKey()` and nothing else. Those pass, with the resharding done. They have
+no control.
 
 ## Cost
 

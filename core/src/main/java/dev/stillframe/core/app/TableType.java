@@ -61,14 +61,6 @@ public final class TableType {
         return owner;
     }
 
-    /**
-     * Where its rows must lie: as it declares, or else by their keys if its code could find them nowhere else. Null if neither
-     * tells.
-     */
-    public @Nullable RowOwner place() {
-        return owner != null ? owner : finder;
-    }
-
     /** Whether it declares nothing, and this version's code could never find the row with a key in this shard. */
     public boolean isNeverFound(Object row, int shard, int shards) {
         return finder != null && finder.shardOf(row, shards) != shard;

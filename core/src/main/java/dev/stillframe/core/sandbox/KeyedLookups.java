@@ -13,6 +13,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.IincInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -24,10 +25,11 @@ import org.objectweb.asm.tree.VarInsnNode;
 public final class KeyedLookups {
     private static final String TABLE = Bytecode.API + "Table";
     private static final String TABLE_TYPE = "L" + TABLE + ";";
+    private static final Set<String> BY_KEY = Set.of("ask", "askEach", "call", "send", "sendAt");
     private static final int ARGUMENT_SLOT = 1;
 
     /**
-     * One {@code get}, in a static method that no code calls as a helper.
+     * One {@code get}, in a static method that no code runs in another shard than its key's, as a helper or by {@code askAll} and the like.
      *
      * @param accessor the method of the argument that gives the key, or empty if the argument is the key
      */
@@ -36,7 +38,7 @@ public final class KeyedLookups {
     private final Classes classes;
     private final Map<String, List<Lookup>> byField = new TreeMap<>();
     private final Set<String> otherwiseUsed = new HashSet<>();
-    private final Set<String> helpers = new HashSet<>();
+    private final Set<String> runAnywhere = new HashSet<>();
 
     private KeyedLookups(Classes classes) {
         this.classes = classes;
@@ -52,14 +54,14 @@ public final class KeyedLookups {
         search.byField
                 .values()
                 .removeIf(lookups -> lookups.stream()
-                        .anyMatch(lookup -> search.helpers.contains(lookup.method() + lookup.descriptor())));
+                        .anyMatch(lookup -> search.runAnywhere.contains(lookup.method() + lookup.descriptor())));
         return search.byField;
     }
 
     private void note(ClassNode type, MethodNode method, AbstractInsnNode instruction) {
         MethodInsnNode call = CallGraph.callOf(instruction);
-        if (call != null && call.getOpcode() == Opcodes.INVOKESTATIC && !CallGraph.isLink(instruction)) {
-            helpers.add(call.name + call.desc);
+        if (call != null && call.getOpcode() == Opcodes.INVOKESTATIC && !isLinkByKey(instruction)) {
+            runAnywhere.add(call.name + call.desc);
         }
         if (instruction instanceof FieldInsnNode field && field.desc.equals(TABLE_TYPE)) {
             Flow flow = new Flow(method);
@@ -80,6 +82,16 @@ public final class KeyedLookups {
                     .filter(owner -> !owner.equals(field.owner))
                     .forEach(owner -> otherwiseUsed.add(nameOf(owner, field)));
         }
+    }
+
+    /** Whether it names a method for a call or a message that goes to the shard of its key. A callback goes to the sender. */
+    private static boolean isLinkByKey(AbstractInsnNode instruction) {
+        if (!CallGraph.isLink(instruction)
+                || ((InvokeDynamicInsnNode) instruction).desc.endsWith("L" + Bytecode.API + "Callback;")) {
+            return false;
+        }
+        MethodInsnNode use = Flow.callThatTakes(instruction);
+        return use != null && use.owner.startsWith(Bytecode.API) && BY_KEY.contains(use.name);
     }
 
     /** Null unless the key is the method's argument, or what a method of that returns. */

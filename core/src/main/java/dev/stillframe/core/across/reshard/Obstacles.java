@@ -79,7 +79,7 @@ final class Obstacles {
                                 (shard.group() == group) != (plan.holders().get(shard.index()) == group))) {
             return "its shards have just changed: try again";
         }
-        String unowned = unownedRows(state, shards, settings.topology().version() >= Version.THIRD);
+        String unowned = unownedRows(state, shards);
         if (unowned != null) {
             return unowned;
         }
@@ -103,12 +103,11 @@ final class Obstacles {
         return atLast(state, shards, plan, settings.topology());
     }
 
-    /** Only the program says which new shard a row is for. A leader of 0.2.0 could not go by its lookups. */
-    private static @Nullable String unownedRows(Rows state, List<Shard> shards, boolean byLookups) {
+    /** Only a declaration says which new shard a row is for. */
+    private static @Nullable String unownedRows(Rows state, List<Shard> shards) {
         List<TableType> tables = shards.getFirst().service().tables();
-        List<TableType> silent = tables.stream()
-                .filter(table -> !table.saysWhoseItsRowsAre() && !(byLookups && table.place() != null))
-                .toList();
+        List<TableType> silent =
+                tables.stream().filter(table -> !table.saysWhoseItsRowsAre()).toList();
         if (!silent.isEmpty()) {
             return "nothing says whose the rows of "
                     + silent.stream().map(TableType::toString).collect(Collectors.joining(", "))
@@ -116,7 +115,7 @@ final class Obstacles {
                     + " shard key is a field of its key, or with .perShard() if each shard keeps it for itself";
         }
         return tables.stream()
-                .filter(table -> table.place() == null
+                .filter(table -> table.owner() == null
                         && shards.stream()
                                 .anyMatch(shard -> !StateKeys.ofTable(state, shard.prefixOf(table), 1)
                                         .isEmpty()))

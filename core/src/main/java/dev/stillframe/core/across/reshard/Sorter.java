@@ -123,7 +123,7 @@ final class Sorter {
     private int heirOf(Source source, byte[] row) throws Refusal {
         TableType table = source.table();
         Shard shard = source.shard();
-        RowOwner owner = table.place();
+        RowOwner owner = table.owner();
         if (owner == null) {
             throw new Refusal(Code.BAD_REQUEST, Obstacles.perShardRows(table));
         }

@@ -154,14 +154,8 @@ final class UpdateRun extends Run implements Update {
         if (foreign != null) {
             throw new IllegalArgumentException(foreign);
         }
-        if (refusal == null
-                && regime.version() >= Version.THIRD
-                && type.isNeverFound(key, shard.index(), shard.count())) {
-            refusal = new Failure(
-                    Code.BAD_REQUEST,
-                    path() + " puts a row of " + type
-                            + " where it could never be found, since every method looks for it in the"
-                            + " shard of its key. Send each row to an update with that @ShardKey, or use the client's load");
+        if (isNeverFound(type, key)) {
+            refuseAsNeverFound("puts", type);
         }
         Objects.requireNonNull(value, "a row's value is null: use delete");
         requireReadable(
@@ -180,9 +174,27 @@ final class UpdateRun extends Run implements Update {
         if (foreign != null && transaction.get(row) == null) {
             throw new IllegalArgumentException(foreign);
         }
+        // An update with no shard key may be one of those that do the same in every shard.
+        if (task.shardKeyHash().isPresent() && isNeverFound(type, key) && transaction.get(row) == null) {
+            refuseAsNeverFound("deletes", type);
+        }
         kept.noteDelete(type, row);
         transaction.delete(row);
         haltIfRefused();
+    }
+
+    private boolean isNeverFound(TableType table, Object key) {
+        return regime.version() >= Version.THIRD && table.isNeverFound(key, shard.index(), shard.count());
+    }
+
+    private void refuseAsNeverFound(String verb, TableType table) {
+        if (refusal == null) {
+            refusal = new Failure(
+                    Code.BAD_REQUEST,
+                    path() + " " + verb + " a row of " + table
+                            + " where it could never be found, since every method looks for it in the"
+                            + " shard of its key. Send each row to an update with that @ShardKey, or use the client's load");
+        }
     }
 
     private byte[] keyOf(TableType table, Object key) {

@@ -1,0 +1,30 @@
+# Bug 179: a split of undeclared tables parted timers from the rows with their ids
+
+Found by the tester of the fixes to changes of shape (a model).
+
+## How it showed
+
+An update with one shard key set timers for 40 others, and stored each id under that other key. After a split, `cancel` missed 6,
+and they ran.
+
+## Cause
+
+The first fix of bug 6 let a table be resharded if its code only looks it up by the shard key. But only a declaration keeps an
+update from writing other keys' rows, and `TimerCheck` relies on that.
+
+## Fix
+
+That inference is taken out of resharding. Every table must be declared.
+
+## Test
+
+`UnfindableRowsTest.suchATableIsNotReshardedSinceOneKeyMayWriteAnothersRows` was seen to fail before.
+
+## Scripts
+
+`split-parts-batch-timers` passes by the refusal. The two scripts of bug 16 needed the inference, and have replacements that declare.
+
+## Cost
+
+Such programs must declare their tables before a `reshard`. A timer goes with the shard key of the update that set it, so one that
+an earlier, undeclared version set for another key's row can still be parted from that row. That is from reading, and was not tried.
