@@ -772,7 +772,7 @@ class ScriptedBugsTest {
                             "&& !founded &&",
                             "&& founded &&"),
                     "GrowingTest",
-                    "aNewGroupThatMissedTheDeploymentDeniesNoService"),
+                    "aNewGroupWithNoApplicationsDeniesNoServiceBeforeTheUpgradeEither"),
             new Case(
                     new PlantedBug(
                             "A message takes over the trial of another",
@@ -987,8 +987,8 @@ class ScriptedBugsTest {
                     new PlantedBug(
                             "A refused deployment leaves its fences up",
                             "updates/submit/Deployer.java",
-                            "(refusal == null)",
-                            "(refusal != null)"),
+                            "refused = !refusals.isEmpty()",
+                            "refused = false"),
                     "EvolvingTypesTest",
                     "aRefusedDeploymentLeavesNoFenceInAnyGroup"),
             new Case(

@@ -9,13 +9,16 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -54,6 +57,38 @@ class ComingAndGoingGroupsTest {
 
         assertThat(writeOff(0, 1).message()).contains("g1 keeps rows or messages of a removed service, points");
         assertThat(writeOff(0, 2).body().get("waiting")).isEmpty();
+    }
+
+    @Test
+    void nobodyWritesOffAGroupThatAloneMayRunANewServiceWhateverIsTriedMeanwhile() {
+        var release = new Release("shop", Release.versionOf(WITH_POINTS), 1);
+        for (int group = 0; group < 3; group++) {
+            stage.administer(0, group, new Command.Install(release, WITH_POINTS));
+        }
+        stage.administer(0, 1, new Command.Activate(release));
+        stage.update(1, "points.add", 5).result();
+        cluster.machine(1).kill();
+        stage.runFor(5_000);
+
+        for (byte[] jar : List.of(WITH_POINTS, withPoints(3), PLAIN)) {
+            failToDeploy(jar);
+            assertThat(writeOff(0, 1).message()).contains("may have put points in g1");
+        }
+
+        cluster.machine(1).start();
+        cluster.awaitReady();
+        cluster.deploy(WITH_POINTS, 1);
+        move("points", 1, 2);
+        cluster.machine(1).kill();
+        assertThat(writeOff(0, 1).body().get("waiting")).isEmpty();
+    }
+
+    @Test
+    void aDeploymentThatFailsInItsFirstRoundKeepsNoGroupFromBeingWrittenOff() {
+        cluster.machine(1).kill();
+        failToDeploy(WITH_POINTS);
+
+        assertThat(writeOff(0, 1).body().get("waiting")).isEmpty();
     }
 
     @Test
@@ -141,6 +176,13 @@ class ComingAndGoingGroupsTest {
 
     private static byte[] withPoints(int version) {
         return TestJars.compile(SOURCE.formatted(", Points.class", "cx.send(Points::add, points);", version, POINTS));
+    }
+
+    private void failToDeploy(byte[] jar) {
+        List<Response> replies = new ArrayList<>();
+        cluster.submitDeployment(0, jar, 1, replies::add);
+        stage.runFor(40_000);
+        assertThat(replies).singleElement().isNotInstanceOf(Answer.class);
     }
 
     private Stage.Reply writeOff(int by, int group) {

@@ -6,7 +6,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
-import dev.stillframe.core.group.catalog.Reservation;
+import dev.stillframe.core.group.catalog.PossibleHome;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
@@ -130,11 +130,12 @@ public final class Retirement {
         if (!underWay.isEmpty()) {
             return underWay;
         }
-        Reservation lapsed = Reservation.of(state);
-        if (lapsed != null && lapsed.newHomes().contains(group)) {
+        String unsettled = PossibleHome.anyShardIn(state, group);
+        if (unsettled != null) {
             throw new Refusal(
                     Code.BAD_REQUEST,
-                    "a deployment that was interrupted may have put a service there. Deploy again first");
+                    "a deployment that was interrupted may have put " + unsettled + " in " + Topology.groupName(group)
+                            + ", so start that group. Deploy again first, once it runs");
         }
         WrittenOff before = WrittenOff.of(state);
         Stream<Integer> earlier = before.epoch() == epoch ? before.groups().stream() : Stream.empty();

@@ -1,6 +1,5 @@
 package dev.stillframe.core.group.catalog;
 
-import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
@@ -15,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param holder names the command, so that one which is run again goes on with it
  * @param broughtJar whether no other try at this deployment can have needed its jar
- * @param newHomes the groups that get a shard by it
+ * @param newHomes those that its latest try was the first to note
  */
-public record Reservation(String holder, long untilStamp, boolean broughtJar, List<Integer> newHomes) {
+public record Reservation(String holder, long untilStamp, boolean broughtJar, List<PossibleHome> newHomes) {
     /** Its command's node renews it while it waits for other groups. */
     public static final long LEASE_MICROS = 4_000_000;
 
@@ -36,7 +35,7 @@ public record Reservation(String holder, long untilStamp, boolean broughtJar, Li
             return null;
         }
         Decoder in = new Decoder(row);
-        return new Reservation(in.string(), in.varint(), in.bool(), in.list(_ -> in.below(Topology.MOST_GROUPS)));
+        return new Reservation(in.string(), in.varint(), in.bool(), in.list(PossibleHome::read));
     }
 
     public static @Nullable Reservation inForce(Rows state, long stamp) {
@@ -62,7 +61,7 @@ public record Reservation(String holder, long untilStamp, boolean broughtJar, Li
 
     public void store(WritableRows state) {
         Encoder row = new Encoder().string(holder).varint(untilStamp).bool(broughtJar);
-        state.put(key(), row.list(newHomes, (group, out) -> out.varint(group)).toBytes());
+        state.put(key(), row.list(newHomes, PossibleHome::write).toBytes());
     }
 
     private static byte[] key() {

@@ -10,6 +10,7 @@ import dev.stillframe.core.group.catalog.LeftKeys;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.PossibleHome;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.catalog.RolledBackFields;
@@ -146,23 +147,32 @@ final class DeployJob implements Job {
     }
 
     private void reserve(Cut cut, Placement placement) {
-        List<Integer> newHomes = placement
+        List<PossibleHome> newHomes = placement
                 .shards()
                 .filter(shard -> !cut.run().catalog().isShard(shard.name()))
-                .map(Shard::group)
-                .distinct()
+                .map(PossibleHome::of)
+                .filter(home -> !home.isNoted(cut.run().state()))
                 .toList();
+        newHomes.forEach(home -> home.note(cut.writes()));
         boolean first = broughtJar && reservation(cut) == null;
         new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first, newHomes)
                 .store(cut.writes());
     }
 
-    /** Takes down the fence and the reservation of a release that will not be activated. */
-    static Answer withdraw(Cut cut, Release release) {
+    /** Takes back what the latest try alone has brought, since it will have no second round. */
+    static Answer abandon(Cut cut, Release release, boolean refused) {
         Reservation held = Reservation.heldBy(cut.run().state(), Reservation.holderOf(release));
-        if (held != null && held.broughtJar()) {
-            Jars.remove(cut.writes(), release);
+        if (held != null) {
+            held.newHomes().forEach(home -> home.forget(cut.writes()));
+            if (refused && held.broughtJar()) {
+                Jars.remove(cut.writes(), release);
+            }
         }
+        return refused ? withdraw(cut, release) : new Answer(new byte[0]);
+    }
+
+    /** Takes down the fence and the reservation of a release that will not be activated here. Other groups may run its jar. */
+    static Answer withdraw(Cut cut, Release release) {
         Reservation.end(cut.writes(), Reservation.holderOf(release));
         Candidates.withdraw(cut.writes(), release);
         cut.want();
@@ -224,6 +234,7 @@ final class DeployJob implements Job {
         }
         if (reserves(cut)) {
             Reservation.end(cut.writes(), Reservation.holderOf(release));
+            placement.shards().forEach(shard -> PossibleHome.of(shard).forget(cut.writes()));
             Jars.trim(cut.writes(), release);
         }
         if (!placement.homes().equals(Homes.of(state))) {

@@ -248,6 +248,8 @@ public final class Proposer {
                 new ReserveJob(ticket, reserve.holder(), new TurnWait(node, reserve.holder()));
             case Command.Renew renew -> new RenewalJob(ticket, renew.holder());
             case Command.Unreserve done -> new RequestJob(ticket, cut -> ReserveJob.end(cut, done.holder()));
+            case Command.Abandon abandon ->
+                new RequestJob(ticket, cut -> DeployJob.abandon(cut, abandon.release(), abandon.refused()));
             case Command.Withdraw withdraw ->
                 new RequestJob(ticket, cut -> DeployJob.withdraw(cut, withdraw.release()));
             case Command.Drop drop -> new DropJob(leading, ticket, drop.name());

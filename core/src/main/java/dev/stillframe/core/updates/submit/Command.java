@@ -37,6 +37,9 @@ public sealed interface Command {
     /** Ends a deployment whose first half has failed. */
     record Withdraw(Release release) implements Command {}
 
+    /** Comes before that, but only where this try's first half succeeded: elsewhere the reservation may be an earlier try's. */
+    record Abandon(Release release, boolean refused) implements Command {}
+
     /** The second half, once every group has the jar. */
     record Activate(Release release) implements Command {}
 
@@ -82,7 +85,7 @@ public sealed interface Command {
     record ReshardService(String service, int shards) implements Command {}
 
     static Command read(Decoder in) {
-        return switch (in.below(19)) {
+        return switch (in.below(20)) {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
             case 1 -> new Barrier();
             case 2 -> new Install(Release.read(in), in.bytes());
@@ -94,6 +97,7 @@ public sealed interface Command {
             case 12 -> new ProposeEpoch(in.i64(), in.string());
             case 13 -> new WriteOff(in.below(Topology.MOST_GROUPS), in.i64());
             case 14 -> new Equip(in.list(_ -> new Entry(in.bytes(), in.bytes())), in.bool());
+            case 19 -> new Abandon(Release.read(in), in.bool());
             case 18 -> new Reserve(in.string());
             case 17 -> new Renew(in.string());
             case 16 -> new Unreserve(in.string());
@@ -132,6 +136,10 @@ public sealed interface Command {
             case Reserve reserve -> out.u8(18).string(reserve.holder());
             case Renew renew -> out.u8(17).string(renew.holder());
             case Unreserve unreserve -> out.u8(16).string(unreserve.holder());
+            case Abandon abandon -> {
+                abandon.release().write(out.u8(19));
+                out.bool(abandon.refused());
+            }
             case Withdraw withdraw -> withdraw.release().write(out.u8(10));
             case Messages messages -> messages.triage().write(out.u8(5));
             case MoveShard move -> out.u8(6).string(move.shard()).varint(move.group());
@@ -161,6 +169,7 @@ public sealed interface Command {
                     Renew _,
                     Unreserve _,
                     Withdraw _,
+                    Abandon _,
                     Drop _,
                     Messages _,
                     MoveShard _,

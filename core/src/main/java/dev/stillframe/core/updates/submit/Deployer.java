@@ -21,7 +21,9 @@ import dev.stillframe.core.runtime.node.Node;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -128,27 +130,44 @@ public final class Deployer {
     }
 
     private void install(List<Integer> groups, Release release, byte[] jar, Consumer<Response> done) {
-        tell(groups, new Command.Install(release, jar), 0, (failures, installed) -> {
+        gather(groups, new Command.Install(release, jar), 0, ROUND_MICROS, (replies, installed) -> {
+            List<Failure> failures = failuresAmong(replies);
             if (failures.isEmpty()) {
                 activate(groups, release, installed, done);
+            } else if (node.topology().version() < Version.THIRD) {
+                done.accept(failures.getFirst());
             } else {
-                giveUp(groups, release, failures, done);
+                List<Integer> willing = groups.stream()
+                        .filter(group -> replies.get(group) instanceof Answer)
+                        .toList();
+                giveUp(groups, willing, release, failures, done);
             }
         });
     }
 
     /** Takes the release's fences down, unless the next try will need them. A group that is down lets its own lapse. */
-    private void giveUp(List<Integer> groups, Release release, List<Failure> failures, Consumer<Response> done) {
-        Failure refusal = failures.stream()
+    private void giveUp(
+            List<Integer> groups,
+            List<Integer> willing,
+            Release release,
+            List<Failure> failures,
+            Consumer<Response> done) {
+        List<Failure> refusals = failures.stream()
                 .filter(failure -> !failure.message().endsWith(Command.Install.UNFINISHED))
-                .findFirst()
-                .orElse(null);
-        if (node.topology().version() < Version.THIRD) {
-            done.accept(failures.getFirst());
-        } else if (refusal == null) {
-            unreserve(groups, Reservation.holderOf(release), failures.getFirst(), done);
+                .toList();
+        boolean refused = !refusals.isEmpty();
+        Runnable end = refused
+                ? () -> tell(
+                        groups,
+                        new Command.Withdraw(release),
+                        0,
+                        WITHDRAWAL_MICROS,
+                        (_, _) -> done.accept(refusals.getFirst()))
+                : () -> unreserve(groups, Reservation.holderOf(release), failures.getFirst(), done);
+        if (willing.isEmpty()) {
+            end.run();
         } else {
-            tell(groups, new Command.Withdraw(release), 0, WITHDRAWAL_MICROS, (_, _) -> done.accept(refusal));
+            tell(willing, new Command.Abandon(release, refused), 0, WITHDRAWAL_MICROS, (_, _) -> end.run());
         }
     }
 
@@ -169,7 +188,7 @@ public final class Deployer {
             List<Failure> failures = failuresAmong(replies);
             if (!failures.isEmpty()) {
                 end.accept(new Failure(Code.UNAVAILABLE, failures.getFirst().message()));
-            } else if (replies.stream()
+            } else if (replies.values().stream()
                             .map(reply -> ByteBuffer.wrap(((Answer) reply).json()))
                             .distinct()
                             .count()
@@ -250,13 +269,13 @@ public final class Deployer {
             Command command,
             long after,
             long allowedMicros,
-            BiConsumer<List<Response>, Long> then) {
+            BiConsumer<Map<Integer, Response>, Long> then) {
         List<Long> stamps = new ArrayList<>();
-        List<Response> replies = new ArrayList<>();
+        Map<Integer, Response> replies = new LinkedHashMap<>();
         for (int group : groups) {
             submissions.submit(group, command, after, node.now() + allowedMicros, (response, stamp) -> {
                 stamps.add(stamp);
-                replies.add(response);
+                replies.put(group, response);
                 String holder = holderIn(command);
                 if (holder != null && response instanceof Answer) {
                     keepReserved(group, holder);
@@ -294,8 +313,8 @@ public final class Deployer {
         };
     }
 
-    private static List<Failure> failuresAmong(List<Response> replies) {
-        return replies.stream()
+    private static List<Failure> failuresAmong(Map<Integer, Response> replies) {
+        return replies.values().stream()
                 .filter(Failure.class::isInstance)
                 .map(Failure.class::cast)
                 .toList();
