@@ -53,6 +53,9 @@ final class Applier {
 
     private static final long DEPOSED_MICROS = 1_000_000;
 
+    /** A new leader that has a majority without its laggard has committed well within this time. */
+    private static final long UNCOMMITTED_MICROS = 2_000_000;
+
     private final Node node;
     private final Ledger ledger;
     private final Catalogs catalogs;
@@ -66,6 +69,7 @@ final class Applier {
     private final Runnable rebuilt;
     private byte @Nullable [] deployment;
     private long deploymentHeight = -1;
+    private boolean replayPutOff;
     private boolean ranOldUpdates;
     private long loggedBytes;
 
@@ -208,6 +212,7 @@ final class Applier {
         long untilMicros = node.now() + TURN_MICROS;
         for (int taken = 0;
                 !isRebuilding()
+                        && !replayPutOff
                         && !late.isFull()
                         && ledger.tip().height() < raft.lastIndex()
                         && ledger.tip().height() + 1 >= raft.firstIndex();
@@ -306,6 +311,7 @@ final class Applier {
             neededHeight = 0;
             reloadDue |= emptied && !diverged;
         }
+        keepStateForPeers();
         if (reloadDue) {
             reload();
         } else if (!installing && (diverged || neededHeight > ledger.certified().height())) {
@@ -328,6 +334,24 @@ final class Applier {
         }
         countMemory();
         node.timers().wakeIn(transfer.turn());
+    }
+
+    /**
+     * A leader may be unable to commit until its followers have copied its certified state, of which a long replay lets go.
+     * It then reads its checkpoint again, and replays only once its group commits.
+     */
+    private void keepStateForPeers() {
+        Laggard laggard = raft.laggard();
+        long committed = raft.commitIndex();
+        if (committed + 1 >= raft.firstIndex() && raft.termAt(committed) == raft.term()) {
+            replayPutOff = false;
+        } else if (laggard != null && node.now() - laggard.sinceMicros() >= UNCOMMITTED_MICROS) {
+            replayPutOff = true;
+            if (hasState() && !ledger.hasCertifiedState()) {
+                empty();
+                reloadDue = true;
+            }
+        }
     }
 
     /** Until a checkpoint is saved, it keeps what has been overwritten since, and the log cannot drop what it covers. */

@@ -23,7 +23,7 @@ class LostSourceTest {
 
     /** With the smaller heap, it has let go of its own state by then. */
     @ParameterizedTest
-    @CsvSource({"16, 58", "16, 64", "64, 91"})
+    @CsvSource({"16, 58", "16, 64", "16, 66", "64, 91"})
     void itGoesByWhatTheNextLeaderNeeds(int heapMiB, int missed) {
         Stage stage = new Stage(JAR, 1, Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 1 << 20), heapMiB << 20, 1);
         SimulatedCluster cluster = stage.cluster;

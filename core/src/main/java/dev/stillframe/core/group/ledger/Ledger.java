@@ -131,7 +131,10 @@ public final class Ledger {
                 .mapToLong(AppliedBlock::copiedBytes)
                 .sum();
         long before = overwrittenBytes - since;
-        return new PinnedState(checkpoint, () -> overwrittenBytes - before);
+        long height = block.height();
+        // While that is the certified state it is kept anyway, and a group may need its copy to certify another.
+        return new PinnedState(
+                checkpoint, () -> !released && certified.height() == height ? 0 : overwrittenBytes - before);
     }
 
     /** The stamp of the last {@link #reset}. What was read at frames up to it may have come from a damaged state. */
