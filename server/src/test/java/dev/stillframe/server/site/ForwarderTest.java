@@ -19,7 +19,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ForwarderTest {
     @ParameterizedTest
-    @CsvSource({"order 1+1%, order 1+1%", "caf%C3%A9, caf%C3%A9", "café, Idempotency-Key must be printable ASCII"})
+    @CsvSource(delimiter = '|', textBlock = """
+            order 1+1% | order 1+1%
+            caf%C3%A9 | caf%C3%A9
+            café | {"error":{"code":"bad_request","message":"Idempotency-Key must be printable ASCII"}}
+            """)
     void anIdempotencyKeyArrivesAsItWasSentOrIsRefused(String key, String heard) throws IOException {
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         node.createContext("/", exchange -> {
@@ -38,7 +42,7 @@ class ForwarderTest {
             byte[] body = forwarder
                     .forward("/v1/update/a/b", Headers.of("Idempotency-Key", key), InputStream.nullInputStream())
                     .body();
-            assertThat(new String(body, ISO_8859_1)).contains(heard);
+            assertThat(new String(body, ISO_8859_1)).isEqualTo(heard);
         } finally {
             node.stop(0);
         }
