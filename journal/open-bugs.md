@@ -1,0 +1,81 @@
+# Open bugs
+
+Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, which `expected-failures` there lists.
+A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 143.
+
+## Shown
+
+| | What happens | Cause, and what was tried | Script |
+|--:|---|---|---|
+| 40 | The disk of a group's only replica serves alone after the group has grown, if no peer can reach it | Its files are those of an ordinary restart of a group of one. It is fixed with a peer up | `old-disk-no-peer` |
+| 6 | A `put` in the wrong shard is acknowledged, in a table that declares nothing and is scanned or read by other keys | Nothing says whose its rows are. It is refused for declared tables, and for those that are only read by key | `scanned-table-misplaces-rows` |
+| 10 | After a rollback, a row that is deleted and made again in a later update loses the newer version's fields | They go with the delete. Refusing such deletes was not tried | `remade-row-drops-field` |
+| 56 | Behind a proxy that resends, a committed update is reported as refused | A verdict covers only the proxy's last try. The manual now forbids resending. Doubting refusals that come through a gateway was not tried | `resending-proxy-denies-commit` |
+| 69 | `verify` accepts an invented `trace` | No signature covers it. That needs a new format of proof, which was not tried | `verify-accepts-edits` |
+| 201 | A few arguments of 2 MB that decode to 60 MB each end the node of a full group | Parsing has a fixed allowance, which is reserved in no room. Not tried | `wide-arguments-end-node` |
+| 85 | One large write on a slow link causes endless elections | Heartbeats queue behind it, and patience assumes 40 MB/s. Not tried | `slow-link-endless-elections` |
+| 92 | One group's slow disks make a healthy group refuse updates | Updates that wait for it count as the leader's backlog. Not tried | `slow-group-refuses-others-updates` |
+| 165 | Long reads on the only reader make updates miss their deadline | An update's reads wait behind them on the slow lane. Found by the tester of the core (a model). Not tried | `long-reads-refuse-updates` |
+| 96 | Honest calls of a method fail on a node where a call of it has hung in the JDK | The node bans the method. Not tried. The bug's two other scripts pass | `beside-stalled` |
+| 173 | A rollback is refused across a change, under 0.2.0, of a read that only its own service calls | The rule of bug 7. Sparing it needs a graph of calls. Found by the tester of the fixes to deployments (a model) | `upgrade-ends-rollback` |
+| 106 | A move that was undone begins again | The command polls with the request that begins a move. Not tried | `undone-move-begins-again` |
+| 109 | Replies are lost after a TLS half-close, for large relayed answers, and at SIGTERM with no majority | No lingering close; no room for relayed answers; a drain does not shorten deadlines. Not tried | `tls-half-close-loses-replies`, `relayed-answer-closes-connection`, `sigterm-drops-calls` |
+| 111 | Behind nginx, a rolling restart fails calls with short deadlines | A node listens before it can serve. An update now waits for its deadline on a node that knows no application yet (`StartingNodeTest`) | `nginx-restart-fails-calls` |
+| 112 | A host cannot be renamed under TLS, and a replaced machine exits with 1 | The certificate names the old host; `RosterFile.load` throws. Not tried | `edit-host-tls`, `replaced-exit-status` |
+| 203 | The test kit cannot read a map with a very long key, or half a surrogate pair in one | It parses as a node does, which is row 141. Found by the tester of the fixes to the clients (a model) | `testkit-cannot-read-keys` |
+
+Under cluster version 2, which lasts until `stillframe upgrade`, bugs 6, 10, 26, 44, 48, 54, 56, 62, 63, 91, 116 and 147 remain, since their fixes change what replicas exchange or compute.
+
+## Not yet checked
+
+- **79 and 80** (overload on many groups, and a burst of scans). 0.3.0 has changes for both. Their scripts need a quiet machine, and have not been run on it.
+- **78, 83, 93, 94, 98, 100, 101, 110 and 113.** Their scripts pass, but for `upgrade-old-verifier`, whose set-up asks for a proof with no key. Nobody has found their causes gone, or seen a test fail without the fix.
+
+## Left by a fix, and not reproduced
+
+| | What may happen |
+|--:|---|
+| 10 | A group that never ran the newer version, and is then given a shard, carries hidden fields but refuses nothing |
+| 11 | A group that a node of 0.2.0 leads ignores a deployment's fence. A message that fails between two groups' snapshots is checked by neither |
+| 16 | A timer with no owner can be parted from its `cancel` if only a later version calls that, or if it was set before its table was declared |
+| 18 | A read's `cx.now()` may show a leap in another group's stamps. With two groups of one replica, a new group's fast clock may stay ahead |
+| 23, 24 | A restored folder that has already run, copied over data of 0.2.0, is not noticed. Nor is a copy from before the first deployment that replaces every replica's data |
+| 44 | A read takes a token of the lost history. A handler whose run was lost runs again. A group of empty disks that is forced through the raw route is not kept apart |
+| 45 | After a power cut, damage to the last seconds of a log can look like a torn write |
+| 48 | A drop's second round does not check its reservation. A `group remove` that fails midway may leave another group marked |
+| 51 | An edit that strikes a group out of a 0.1.0 file, and moves the ports to match, passes |
+| 55 | Code that only the JDK calls on a shard key is not compared, nor is a rollback's |
+| 56 | A receipt from before cluster version 3 is sought only in the named shard and the first |
+| 64 | An `Error` from an accessor may escape while a call is moved |
+| 65, 95 | An update that passes an id or the time to calls of over 250 ms can get `conflict` under load |
+| 73, 74 | A change of leader can restart a copy. A rebuild after a differing digest is not paced. A checkpoint's pin is never given up |
+| 76 | With 10 or 12 long replies at once, a replica ran out of memory in one run of seven. The cause is unknown |
+| 89 | A handler with too many calls is failed only once it makes 1,001 within 10 s, so in a busy group its queue waits for `skip` |
+| 104 | `BitSet` is refused, and four rare patterns are `over_budget`. `docs/determinism.md` lists them |
+| 105 | Messages wait while only the link between two leaders is cut |
+| 116 | A lost resharding that cannot be repeated keeps its group apart, and only a backup leads back |
+| 118 | A message fails if two nodes die under it within a minute |
+| 130 | Elections under all-to-all messages over 256 shards were not tried again |
+
+## Suspected, or excused by the manual, and not yet tried
+
+| | What may happen |
+|--:|---|
+| 131 | Stalled inboxes, or updates that wait for a paused shard, crowd out healthy work with no reply |
+| 132 | With no thread or descriptor to be had, a peer is never dialled again, or a listener runs on the wrong thread |
+| 133 | A pipelined `Expect: 100-continue` hangs. A drain closes connections that are in use |
+| 134 | Retired signing keys count toward a proof, the old majority is enough for 60 s after growth, and a replaced machine keeps `cluster.key` |
+| 135 | A proof shows neighbouring keys, and unsalted hashes of their values |
+| 136 | A failed message that is retried runs out of order. A queue between groups has no hard bound |
+| 137 | A group that fails at the end of a resharding holds up the service in healthy groups |
+| 138 | With one or two votes, a restart waits for replicas with no vote. Of three, one down and another restarted stall the group |
+| 139 | A long update holds its group for 1 s. JDK work that the budget misses restarts nodes. A cold node replies late |
+| 140 | Small stores, one hot shard and floods of large values collapse or stall under overload |
+| 141 | Near a budget, one node refuses what another answers. Nodes refuse map keys that they write |
+| 142 | The manual has caveats that excuse broken promises, and pages that disagree |
+| | A read that stays in one group, sent to a voter of it, can fail while the only reader is overloaded, since it is relayed (seen once) |
+| | A backup of 0.2.0 that 0.3.0 restored is blank to nodes of 0.2.0, and then stays stuck (seen once) |
+| | Each follower of a table has its own ration of retries, and only the replica that is asked keeps a followed table's longer past |
+
+The work toward 0.3.0 also admits that P11 is not met at 120 groups, that 7% of pages timed out in a twenty-fold surge, that the drill fails from cold on 8 cores,
+and that a lagging reader once cost half of all pages for 5 s. Seeds 41020905, 41171299 and 41231125 failed with "too many proofs", and were not traced.
