@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.MessageAdmin;
+import dev.stillframe.cluster.SkippedQueue;
 import dev.stillframe.core.across.message.Triage;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,12 +144,14 @@ final class MessagesCommand {
 
         @Override
         public void run() {
-            MessageAdmin.Answers done = MessageAdmin.ask(cluster.open(), new Triage(Triage.Verb.SKIP, queue));
+            ClusterFolder folder = cluster.open();
+            MessageAdmin.Answers done = MessageAdmin.ask(folder, new Triage(Triage.Verb.SKIP, queue));
             if (done.sum("result") == 0) {
                 done.requireAll();
                 throw new ClusterException("no queue named " + queue + " is stalled at its receiver");
             }
             System.out.println("the next " + done.sum("result") + " messages of " + queue + " will run or fail");
+            SkippedQueue.await(folder, queue);
         }
     }
 }

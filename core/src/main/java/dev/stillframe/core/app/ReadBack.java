@@ -5,16 +5,21 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds what one run stores or sends, as its readers will. A record's constructor need not accept its own output. This
- * has an allowance of its own, so that it takes nothing from the run's.
+ * Rebuilds what one run stores or sends, as its readers will. A record's constructor need not accept its own output. Each
+ * value has the whole allowance, as it may be read alone, and takes nothing from the run's. The limit on a run's time bounds
+ * their sum.
  */
 public final class ReadBack {
     private final Program program;
     private final Allowance allowance;
+    private final long steps;
+    private final long bytes;
 
     public ReadBack(Program program, Allowance allowance) {
         this.program = program;
         this.allowance = allowance;
+        this.steps = allowance.steps();
+        this.bytes = allowance.bytes();
     }
 
     /** Why a reading of this type fails, or null. It is left out if the type has no constructor that could refuse. */
@@ -22,6 +27,7 @@ public final class ReadBack {
         if (!program.evolution().runsConstructors(type)) {
             return null;
         }
+        allowance.reset(steps, bytes);
         try {
             program.metered(allowance, reading);
             return null;

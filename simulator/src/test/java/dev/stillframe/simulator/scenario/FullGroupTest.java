@@ -2,83 +2,121 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.core.across.message.Stalled;
+import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Memory;
-import dev.stillframe.simulator.scenario.Stage.Reply;
+import dev.stillframe.core.updates.submit.Command;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Calls get the memory that a group's state leaves, and all kinds of them share it. */
+/** What a group at its memory limit must still do. */
 class FullGroupTest {
-    private static final long HEAP_BYTES = 256 << 20;
-    private static final String LARGE_TEXT = "'" + "x".repeat(1_000_000) + "'";
-
     private static final byte[] JAR = TestJars.compile("""
             @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
-            @Service(name = "front") class Front {
-                static final Table<Integer, String> ROWS = Table.of("rows", Integer.class, String.class);
-
-                // A row of this size counts as 2 MiB.
-                @Exposed public static void add(Update cx, int key) { cx.put(ROWS, key, "x".repeat(530_000)); }
-                @Exposed public static int take(Update cx, String text) { return text.length(); }
-                @Exposed public static int absent(Read cx, int keys) {
-                    for (int key = 1; key <= keys; key++) { cx.get(ROWS, -key); }
-                    return keys;
+            @Service(name = "front", shards = 40) class Front {
+                @Exposed public static void send(Update cx, int count) {
+                    for (int i = 0; i < count; i++) { cx.send(Back::add, "x".repeat(600_000)); }
                 }
-                @Exposed public static int hoard(Read cx, int bytes) {
-                    return new byte[bytes].length + cx.call(Back::zero, 0);
-                }
+                @Exposed public static void clear(Update cx) { cx.send(Back::clear, 0); }
             }
             @Service(name = "back") class Back {
-                public static int zero(Read cx, int unused) { return 0; }
+                static final Table<Long, String> ROWS = Table.of("rows", Long.class, String.class);
+                static final Table<Long, Integer> NOTES = Table.of("notes", Long.class, Integer.class);
+
+                @Exposed public static void fill(Update cx, int rows) {
+                    for (int i = 0; i < rows; i++) { cx.put(ROWS, cx.newId(), "x".repeat(10_000)); }
+                }
+                public static void add(Update cx, String text) { cx.put(ROWS, cx.newId(), text.substring(0, 100_000)); }
+                @Exposed public static void drop(Update cx, int rows) {
+                    for (var row : cx.scan(ROWS, null, null, rows)) { cx.delete(ROWS, row.key()); }
+                }
+                public static void clear(Update cx, int unused) { drop(cx, 300); note(cx, ""); }
+                public static void note(Update cx, String text) { cx.put(NOTES, cx.newId(), 0); }
+                @Exposed public static void post(Update cx, int count) {
+                    for (int i = 0; i < count; i++) { cx.send(Back::note, "x".repeat(100_000)); }
+                }
+                @Exposed public static int notes(Read cx) { return cx.scan(NOTES, null, null, 1000).size(); }
+                @Exposed public static List<String> talk(Update cx) { return List.of("x".repeat(2_000_000)); }
             }
             """);
 
-    private final Stage stage =
-            new Stage(JAR, 2, Limits.DEFAULTS.within(HEAP_BYTES), Memory.sharedPartOf(HEAP_BYTES), 1);
-
     @Test
-    void aReadThatFittedIsRefusedOnceTheStateNeedsItsMemory() {
-        assertThat(stage.read(0, "front.hoard", 30_000_000).code()).isEqualTo("ok");
-        fill();
+    void theRetryOfAnUpdateWithALongReplyIsAnswered() {
+        Stage stage = new Stage(JAR, 1, Limits.DEFAULTS, 40 << 20, 1);
+        JsonNode first =
+                stage.await(stage.startUpdate(0, "back.talk", "{}", "key")).result();
+        fill(stage);
+        stage.runFor(15_000);
 
-        assertThat(stage.read(0, "front.hoard", 30_000_000).code()).isEqualTo("overloaded");
-        assertThat(stage.read(0, "front.hoard", 10_000_000).code()).isEqualTo("ok");
+        Stage.Reply again = stage.await(stage.startUpdate(0, "back.talk", "{}", "key"));
+        assertThat(again.code()).isEqualTo("ok");
+        assertThat(again.result()).isEqualTo(first);
     }
 
     @Test
-    void rowsThatAreAbsentTakeRoomToo() {
-        fill();
+    void aQueueDoesNotWaitForTheRoomThatItHoldsItself() {
+        Stage stage = new Stage(JAR, 1, Limits.DEFAULTS, 64 << 20, 1);
+        fill(stage);
+        stage.update(0, "back.drop", 100).result();
+        stage.update(0, "back.post", 20).result();
 
-        assertThat(stage.read(0, "front.absent", 140_000).code()).isEqualTo("overloaded");
-        assertThat(stage.read(0, "front.absent", 10_000).code()).isEqualTo("ok");
+        stage.awaitOutcome(0, "back.notes", "{}", "20");
+        assertThat(stage.update(0, "back.fill", 1).code()).isEqualTo("ok");
     }
 
     @Test
-    void largeUpdatesAndLargeReadsTakeFromTheSameRoom() {
-        fill();
-        List<Reply> updates = IntStream.range(0, 20)
-                .mapToObj(_ -> stage.startUpdate(0, "front.take", LARGE_TEXT, null))
+    void manyQueuesOfLargeMessagesSayWhyTheyWaitAndHideNoDelete() {
+        Stage stage = new Stage(JAR, 2, Limits.DEFAULTS, 128 << 20, 1);
+        fill(stage);
+        var homes = stage.cluster.awaitLeader(0).replica().status().services();
+        int sender = 1 - homes.get("back");
+        List<String> shards = IntStream.range(0, 40)
+                .mapToObj(shard -> "front-" + shard)
+                .filter(shard -> homes.get(shard) == sender)
+                .limit(12)
                 .toList();
-        Reply large = stage.startRead(0, "front.hoard", 14_000_000);
-        Reply small = stage.startRead(0, "front.hoard", 1_000);
+        shards.forEach(shard -> stage.update(0, shard + ".send", 1).result());
+        stage.update(0, shards.getLast() + ".send", 3).result();
+        stage.runFor(5_000);
 
-        assertThat(stage.await(large).code()).isEqualTo("overloaded");
-        assertThat(stage.await(small).code()).isEqualTo("ok");
-        assertThat(updates).extracting(reply -> stage.await(reply).code()).containsOnly("ok", "overloaded");
-        stage.assertUnharmed();
-        assertThat(stage.cluster.machines())
-                .allMatch(machine -> machine.replica().memory().heldBytes() == 0);
-        assertThat(stage.read(0, "front.hoard", 14_000_000).code()).isEqualTo("ok");
+        assertThat(stage.administer(0, sender, new Command.Messages(new Triage(Triage.Verb.LIST, "")))
+                        .body()
+                        .get("waiting"))
+                .hasSize(12)
+                .allMatch(queue -> queue.get("cause").asText().contains("memory limit"));
+        stage.update(0, shards.getLast() + ".clear", "{}").result();
+        stage.awaitOutcome(0, "back.notes", "{}", "1");
+        stage.runFor(10_000);
+        assertThat(stage.warnings()).noneMatch(warning -> warning.contains("wait"));
     }
 
-    private void fill() {
-        int rows = 0;
-        while (stage.update(0, "front.add", rows).code().equals("ok")) {
-            assertThat(++rows).isLessThan(100);
+    @Test
+    void aSkipThatOutgrowsTheReserveSaysSo() {
+        Stage stage = new Stage(JAR, 2, Limits.DEFAULTS, 64 << 20, 1);
+        fill(stage);
+        int receiver =
+                stage.cluster.awaitLeader(0).replica().status().services().get("back");
+        stage.update(0, "front-1.send", 6).result();
+        stage.runFor(1_000);
+        stage.administer(0, receiver, new Command.Messages(new Triage(Triage.Verb.SKIP, "front-1:back")))
+                .result();
+        stage.runFor(3_000);
+
+        assertThat(stage.warnings()).anyMatch(warning -> warning.contains(Stalled.SKIP_STOPPED));
+    }
+
+    private static void fill(Stage stage) {
+        for (int rows : new int[] {100, 5}) {
+            assertThat(IntStream.range(0, 200)
+                            .mapToObj(_ -> stage.update(0, "back.fill", rows))
+                            .filter(reply -> !reply.code().equals("ok"))
+                            .findFirst()
+                            .orElseThrow()
+                            .message())
+                    .contains("memory limit");
         }
-        stage.runFor(5_000);
     }
 }

@@ -14,6 +14,9 @@ final class Backlog {
 
     private static final long FEW_BYTES = 512 << 10;
 
+    /** A reply that is sent again goes through no block, and so is copied this many times less often. */
+    private static final int REPEAT_SAVING = 3;
+
     private final long shareBytes;
     private final Memory memory;
     private long bytes;
@@ -71,6 +74,11 @@ final class Backlog {
     /** Whether the block that is being cut has room for a jar or a reply, and all the copies that are made of it. */
     boolean mayCarry(long valueBytes) {
         return HeapBytes.of(valueBytes) <= mostCarriedBytes;
+    }
+
+    /** Whether there is room to send a reply that the state holds. */
+    boolean mayRepeat(long replyBytes) {
+        return HeapBytes.of(replyBytes) <= REPEAT_SAVING * mostCarriedBytes;
     }
 
     /** Gives back its room for good, though answers may still arrive for jobs that were dropped. */

@@ -200,7 +200,7 @@ final class CallJob implements Job {
     }
 
     private boolean replay(Cut cut, Receipt receipt) throws Refusal {
-        if (!leading.backlog().mayCarry(receipt.result().size())) {
+        if (!leading.backlog().mayRepeat(receipt.result().size())) {
             if (ticket.deadlineAt() <= node.now()) {
                 throw new Refusal(
                         Code.OUTCOME_UNKNOWN,

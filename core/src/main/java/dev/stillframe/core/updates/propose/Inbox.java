@@ -25,11 +25,6 @@ final class Inbox {
         return messages.get(sequence);
     }
 
-    /** There must be one. */
-    long first() {
-        return messages.firstKey();
-    }
-
     /** Keeps a message if there is room. One that is {@code needed} is the next to be handled or tried. */
     void offer(Message message, boolean needed) {
         if (!messages.containsKey(message.sequence()) && !room.admits(bytes, bytesOf(message), needed)) {
@@ -51,8 +46,8 @@ final class Inbox {
     }
 
     void removeBefore(long sequence) {
-        while (!messages.isEmpty() && first() < sequence) {
-            remove(first());
+        while (!messages.isEmpty() && messages.firstKey() < sequence) {
+            remove(messages.firstKey());
         }
     }
 

@@ -38,6 +38,9 @@ final class InboxJob implements Job {
     /** Each message waits this long before it overfills a queue, which bounds how fast that queue can grow. */
     private static final long STUCK_MICROS = 200_000;
 
+    /** After giving up its next message, an inbox stands back this long for each inbox, so that all get a turn. */
+    private static final long TURN_MICROS = 200_000;
+
     private final Leading leading;
     private final Node node;
     private final Channel channel;
@@ -62,6 +65,7 @@ final class InboxJob implements Job {
     private @Nullable ShrinkSearch search;
     private long retryAt;
     private long stuckSince;
+    private long gaveWayAt;
 
     InboxJob(Leading leading, Channel channel, InboxRoom room) {
         this.queued = new Inbox(room);
@@ -87,11 +91,14 @@ final class InboxJob implements Job {
         return channel;
     }
 
-    /** {@code received} is the last message that the log has handled. */
-    void add(Message message, Deliver batch, long received) {
+    /** {@code received} is the last message that the log has handled, and {@code inboxes} how many share the room. */
+    void add(Message message, Deliver batch, long received, int inboxes) {
         lastSent = Math.max(lastSent, batch.sent());
         droppedUpTo = Math.max(droppedUpTo, batch.dropped() ? message.sequence() : 0);
-        queued.offer(message, message.sequence() == received + 1 || message.sequence() == sought());
+        boolean standsBack = cause != null
+                && message.sequence() > Math.max(makesRoom, skippedUpTo)
+                && node.now() < gaveWayAt + inboxes * TURN_MICROS;
+        queued.offer(message, (message.sequence() == received + 1 && !standsBack) || message.sequence() == sought());
     }
 
     /** The message that a search for one that makes room has come to, or 0. */
@@ -148,7 +155,7 @@ final class InboxJob implements Job {
         return trial == null ? 0 : trial.heldBytes();
     }
 
-    /** It is over when the next message has not arrived. The sender repeats whatever came after a gap. */
+    /** It is over when the next message has never arrived. The sender repeats whatever came after a gap. */
     @Override
     public boolean attempt(Cut cut) {
         Catalog catalog = cut.run().catalog();
@@ -167,17 +174,18 @@ final class InboxJob implements Job {
         long next = channel.received(cut.run().state()) + 1;
         queued.removeBefore(next);
         queued.trimAfter(Math.max(next, sought()));
-        if (cause != null && node.now() < retryAt && queued.crowdsOthers()) {
-            queued.clear();
-            trial = null;
+        if (triedSequence != next) {
             cause = null;
             search = null;
         }
+        if (search != null) {
+            makesRoom = Math.max(makesRoom, search.advance(cut, queued, next));
+            search = makesRoom > next ? null : search;
+        }
+        if (cause != null && node.now() < retryAt && queued.crowdsOthers()) {
+            giveWay(next);
+        }
         for (Message message; (message = queued.get(next)) != null; next++) {
-            if (search != null) {
-                makesRoom = Math.max(makesRoom, search.advance(cut, queued));
-                search = makesRoom > next ? null : search;
-            }
             if (cut.isFull() || node.now() < retryAt || !handle(cut, message)) {
                 return false;
             }
@@ -192,7 +200,15 @@ final class InboxJob implements Job {
             cut.whenLogged(() -> leading.acknowledgements().handled(handled, cut.stamp()));
             cut.whenDiscarded(() -> takeBack(handled));
         }
-        return next > Math.max(makesRoom, skippedUpTo);
+        return cause == null && next > Math.max(makesRoom, skippedUpTo);
+    }
+
+    /** Lets go of a message that must wait, which its sender repeats. Why it waits, and the search behind it, stay. */
+    private void giveWay(long next) {
+        if (queued.get(next) != null) {
+            queued.remove(next);
+            gaveWayAt = node.now();
+        }
     }
 
     private void takeBack(Message message) {
@@ -328,11 +344,13 @@ final class InboxJob implements Job {
         Failure failure =
                 message.letter().callback() == null ? delivery.inputs().failure() : null;
         if (failure != null) {
-            long roomBytes = message.sequence() <= skippedUpTo && Room.admitsSkipped(leading, cut)
+            boolean skipped = message.sequence() <= skippedUpTo;
+            long roomBytes = skipped && Room.admitsSkipped(leading, cut)
                     ? Long.MAX_VALUE
                     : node.settings().heapShareBytes(Limit.FAILED_MESSAGE_HEAP_PERCENT);
             if (!FailedMessages.keep(cut.writes(), new FailedMessage(message, failure, cut.stamp()), roomBytes)) {
-                return waitBecause("it fails, and " + Topology.groupName(node.group())
+                return waitBecause((skipped ? Stalled.SKIP_STOPPED + ": " : "") + "it fails, and "
+                        + Topology.groupName(node.group())
                         + " has no room for more failed messages ("
                         + node.limits().describe(Limit.FAILED_MESSAGE_HEAP_PERCENT) + "), so retry or drop those: "
                         + failure.message().lines().findFirst().orElse(""));

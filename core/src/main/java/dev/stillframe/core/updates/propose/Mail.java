@@ -97,7 +97,7 @@ public final class Mail {
                 continue;
             }
             InboxJob inbox = inboxes.computeIfAbsent(message.channel(), this::open);
-            inbox.add(message, deliver, received);
+            inbox.add(message, deliver, received, inboxes.size());
             Stalled stalled = inbox.stalled();
             if (stalled != null && stalled.sequence() == message.sequence()) {
                 node.send(leaders.node(message.fromGroup()), stalled);

@@ -64,10 +64,14 @@ final class Room {
         checkQueues(leading, cut, ready, Sender.CLIENT);
     }
 
-    /** A message that is {@code inTheWay} of one that would make room may put rows into the reserve. */
+    /**
+     * A message that is {@code inTheWay} of one that would make room may put rows into the reserve. Any other may do so as
+     * far as the group's own queues take the place of rows, since those may go only once it has run.
+     */
     static void checkHandler(Leading leading, Cut cut, Trial.Ready ready, Letter letter, boolean inTheWay)
             throws Refusal {
-        checkMemory(leading, cut, ready, letter.callback() != null, HANDLER_RESERVE, inTheWay ? HANDLER_RESERVE : 0);
+        long lentBytes = inTheWay ? Long.MAX_VALUE : cut.run().bytesBefore(Space.OUTGOING);
+        checkMemory(leading, cut, ready, letter.callback() != null, HANDLER_RESERVE, lentBytes);
     }
 
     /** A small jar always has room, so that a full group can be given the code that empties it. */
@@ -127,7 +131,7 @@ final class Room {
     }
 
     private static void checkMemory(
-            Leading leading, Cut cut, Trial.Ready ready, boolean keepsReply, int reserve, int reserveForRows)
+            Leading leading, Cut cut, Trial.Ready ready, boolean keepsReply, int reserve, long lentToRowsBytes)
             throws Refusal {
         Settings settings = leading.node().settings();
         long limit = settings.heapShareBytes(Limit.STATE_HEAP_PERCENT);
@@ -147,7 +151,7 @@ final class Room {
         }
         long growth = rows + passing;
         boolean fits = rows > 0
-                ? growth <= free + limit / 100 * reserveForRows
+                ? growth <= free + Math.min(lentToRowsBytes, limit / 100 * reserve)
                 : fitsReserve(cut, growth, free, limit / 100 * (rows < 0 ? DELETE_RESERVE : reserve));
         if (fits) {
             return;

@@ -28,11 +28,11 @@ final class ShrinkSearch {
         return searchedUpTo;
     }
 
-    /** Goes on behind the first of the queued messages, and returns the number of one that would make room, or 0. */
-    long advance(Cut cut, Inbox queued) {
+    /** Goes on behind the {@code next} message, which need not be at hand, and returns the number of one that would make room, or 0. */
+    long advance(Cut cut, Inbox queued, long next) {
         long now = leading.node().now();
-        if (searchedUpTo < queued.first() || now - searchedAt > REPEAT_MICROS) {
-            searchedUpTo = queued.first();
+        if (searchedUpTo < next || now - searchedAt > REPEAT_MICROS) {
+            searchedUpTo = next;
             searchedAt = now;
             trial = null;
         }
