@@ -36,7 +36,9 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
             throw new IOException(
                     "its log or its checkpoint is damaged or incomplete beyond height " + entries.lastIndex()
                             + ", and it has no peer to copy from. Put sound copies of the files back, or use `stillframe restore`."
-                            + " To go on from that height and lose the rest, delete data/vote, start it, and use `stillframe force-election`");
+                            + (entries.lastIndex() == 0
+                                    ? " Nothing is left to go on from"
+                                    : " To go on from that height and lose the rest, delete data/vote, start it, and use `stillframe force-election`"));
         }
         if (!whole || stored.isEmpty()) {
             if (stored.isPresent() || !found.isEmpty()) {

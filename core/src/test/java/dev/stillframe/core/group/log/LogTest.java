@@ -172,7 +172,10 @@ class LogTest {
         log.compact(28, 0);
         drain(log);
 
-        assertThatThrownBy(this::open).hasMessageContaining("beyond height 0, and it has no peer");
+        assertThatThrownBy(this::open)
+                .hasMessageContaining("beyond height 0, and it has no peer")
+                .hasMessageContaining("stillframe restore")
+                .hasMessageNotContaining("force-election");
 
         log = open(disk, 28, 1);
         assertThat(log.entries().lastIndex()).isEqualTo(30);
