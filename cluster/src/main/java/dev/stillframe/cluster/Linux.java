@@ -14,9 +14,9 @@ public final class Linux {
 
     /** The first use is slow and takes some memory, so an idle node should not come here. */
     @SuppressWarnings("restricted")
-    public static <T> T link(String function, Class<T> type, FunctionDescriptor signature) {
+    public static <T> T link(String function, Class<T> type, FunctionDescriptor signature, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
         return MethodHandleProxies.asInterfaceInstance(
-                type, linker.downcallHandle(linker.defaultLookup().findOrThrow(function), signature));
+                type, linker.downcallHandle(linker.defaultLookup().findOrThrow(function), signature, options));
     }
 }
