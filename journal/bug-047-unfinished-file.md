@@ -17,8 +17,8 @@ Beside an unfinished file a node keeps to its stored roster, and hears of the ch
 which also announces the file's epoch, refuses while `group add` waits for its nodes. A contradiction now names
 `roster.toml`.
 
-A node whose disk is empty has no stored roster, and still takes the file's. That change has been agreed, so it splits
-nothing, but a new group can then be admitted before it runs.
+That left out a node whose disk is empty ([bug 187](bug-187-empty-disk-admits-unstarted-group.md)), and caused
+[bug 185](bug-185-old-disk-unfinished-file.md).
 
 ## Test
 

@@ -1,19 +1,33 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What the commands that change a running cluster note in its file. Nodes need none of it.
+ * What the commands that change a running cluster note in its file.
  *
  * @param unfinished the command that began the present epoch and has not seen it through, or else empty
  * @param moving the nodes that it adds or removes
  * @param formerSizes what old proofs are judged by
+ * @param from what the nodes run under until the command tells them, or null if the file does not say
  */
-public record Changes(String unfinished, List<Integer> moving, List<FormerSize> formerSizes) {
+public record Changes(
+        String unfinished,
+        List<Integer> moving,
+        List<FormerSize> formerSizes,
+        @Nullable Topology from) {
+    private static final String FROM = "unfinished_from";
+
     public static final Changes NONE = new Changes("", List.of(), List.of());
+
+    public Changes(String unfinished, List<Integer> moving, List<FormerSize> formerSizes) {
+        this(unfinished, moving, formerSizes, null);
+    }
 
     /** So many replicas of a group may have certified a block that is stamped no later than this. */
     public record FormerSize(int voting, long untilStamp) {}
@@ -28,7 +42,29 @@ public record Changes(String unfinished, List<Integer> moving, List<FormerSize> 
         return new Changes(
                 unfinished,
                 moving,
-                file.tables("former_sizes").stream().map(Changes::size).toList());
+                file.tables("former_sizes").stream().map(Changes::size).toList(),
+                file.has(FROM) ? earlier(file.table(FROM), roster.topology()) : null);
+    }
+
+    private static Topology earlier(Fields table, Topology now) {
+        long epoch = table.number("epoch", 0, now.epoch() - 1);
+        int replicas = (int) table.number("replicas", 1, Topology.MOST_REPLICAS);
+        int voting = (int) table.number("voting", 1, replicas);
+        List<String> kinds = table.texts("seats");
+        table.done();
+        try {
+            var seats = new ArrayList<Seat>();
+            for (Seat seat : now.seats().subList(0, kinds.size())) {
+                seats.add(seat.as(Seat.Kind.valueOf(kinds.get(seats.size()))));
+            }
+            return new Topology(epoch, now.version(), now.foundingGroups(), replicas, voting, seats);
+        } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+            throw table.wrong("seats", "as the command wrote it");
+        }
+    }
+
+    Changes from(@Nullable Topology earlier) {
+        return new Changes(unfinished, moving, formerSizes, earlier);
     }
 
     private static FormerSize size(Fields table) {
@@ -39,11 +75,11 @@ public record Changes(String unfinished, List<Integer> moving, List<FormerSize> 
     }
 
     Changes doing(String command) {
-        return new Changes(command, moving, formerSizes);
+        return new Changes(command, moving, formerSizes, from);
     }
 
     Changes moving(List<Integer> nodes) {
-        return new Changes(unfinished, nodes, formerSizes);
+        return new Changes(unfinished, nodes, formerSizes, from);
     }
 
     Changes finished() {
@@ -56,14 +92,15 @@ public record Changes(String unfinished, List<Integer> moving, List<FormerSize> 
                 moving,
                 formerSizes.stream()
                         .map(size -> new FormerSize(size.voting(), Math.min(size.untilStamp(), stamp)))
-                        .toList());
+                        .toList(),
+                from);
     }
 
     /** A size that the cluster had twice is kept once, with its later end. */
     Changes with(FormerSize size) {
         Stream<FormerSize> others = formerSizes.stream().filter(other -> other.voting() != size.voting());
         return new Changes(
-                unfinished, moving, Stream.concat(others, Stream.of(size)).toList());
+                unfinished, moving, Stream.concat(others, Stream.of(size)).toList(), from);
     }
 
     String toToml(Topology topology) {
@@ -75,6 +112,15 @@ public record Changes(String unfinished, List<Integer> moving, List<FormerSize> 
                 .collect(Collectors.joining(", ", "former_sizes = [", "] # for checking old proofs\n"));
         return (unfinished.isEmpty() ? "" : ClusterFileText.quoted("unfinished", unfinished))
                 + (moving.isEmpty() ? "" : nodes)
+                + (from == null ? "" : textOf(from))
                 + (formerSizes.isEmpty() ? "" : sizes);
+    }
+
+    private static String textOf(Topology earlier) {
+        String seats = earlier.seats().stream()
+                .map(seat -> '"' + seat.kind().name() + '"')
+                .collect(Collectors.joining(", "));
+        return FROM + " = {epoch = " + earlier.epoch() + ", replicas = " + earlier.replicas() + ", voting = "
+                + earlier.voting() + ", seats = [" + seats + "]}\n";
     }
 }

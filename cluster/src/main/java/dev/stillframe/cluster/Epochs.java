@@ -152,8 +152,10 @@ final class Epochs implements AutoCloseable {
                 .toList();
         var signingKeys = new HashMap<Integer, byte[]>();
         moving.stream().filter(next::hasNode).forEach(node -> signingKeys.put(node, Keys.newKey()));
+        // An undoing keeps the starting point of what it undoes. The release before an upgrade could not read the note.
+        Changes noted = notes.from() == null && next.version() == before.version() ? notes.from(before) : notes;
         ClusterConfig changed = config().with(where.seat(config(), next, signingKeys))
-                .with(notes.moving(
+                .with(noted.moving(
                         Stream.concat(moving.stream(), stillJoining.stream().map(Member::node))
                                 .distinct()
                                 .sorted()

@@ -193,11 +193,11 @@ public final class Growth implements AutoCloseable {
         String command = RESIZE + wanted;
         epochs.requireCurrent(command);
         requireFinished(config().changes().unfinished().startsWith(RESIZE), command);
-        awaitRemainingVoters();
+        awaitNextVoters();
         resume(command);
         while (!NextEpoch.hasSize(topology(), wanted)) {
             Topology next = NextEpoch.resize(topology(), wanted);
-            Changes notes = config().changes().doing(command);
+            Changes notes = config().changes().doing(command).from(topology());
             if (next.voting() != topology().voting()) {
                 epochs.awaitAll("the replicas that will vote to be ready", voters(next), NodeStatus::isReady);
                 watch.progress().accept(next.voting() + " replicas of each group vote from now on");
@@ -207,7 +207,7 @@ public final class Growth implements AutoCloseable {
             }
             epochs.awaitSettled(topology().groupNumbers());
             epochs.begin(next, where, notes);
-            awaitRemainingVoters();
+            awaitNextVoters();
             epochs.carryOut();
         }
         epochs.awaitSettled(topology().groupNumbers());
@@ -218,14 +218,17 @@ public final class Growth implements AutoCloseable {
         epochs.finish(config().changes().endedBy(clock + PROOF_SLACK_MICROS).finished());
     }
 
-    /** If the file's epoch takes a vote away, and no node runs under it yet, it is held back while that could stop a group. */
-    private void awaitRemainingVoters() {
+    /** If the file's epoch changes the votes, and no node runs under it yet, it is held back while that could stop a group. */
+    private void awaitNextVoters() {
         String unfinished = config().changes().unfinished();
         boolean takesAVote = unfinished.startsWith(RESIZE)
                 && Integer.parseInt(unfinished.substring(RESIZE.length()))
                         <= topology().voting()
                 && topology().voting() < topology().replicas();
-        if (takesAVote
+        Topology from = config().changes().from();
+        boolean changesVotes =
+                from == null ? takesAVote : from.voting() != topology().voting();
+        if (changesVotes
                 && epochs.admin().status().stream()
                         .noneMatch(node -> node.epoch() == topology().epoch())) {
             epochs.awaitAll("the replicas that will vote to be ready", voters(topology()), NodeStatus::isReady);

@@ -2,9 +2,11 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,42 +32,46 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
         }
         try (var admin = new AdminClient(cluster)) {
             var issuer = new Issuer(cluster);
-            requireNoGroupAwaited(
-                    cluster.config(),
-                    admin.requireCurrent(admin.survey(cluster.config().members())));
+            List<NodeStatus> nodes =
+                    admin.requireCurrent(admin.survey(cluster.config().members()));
+            requireNoGroupAwaited(cluster.config(), nodes);
             List<NodeStatus> group =
                     admin.status(voter ? cluster.config().membersOf(groupOf(cluster, old)) : List.of(old));
             if (group.stream().anyMatch(node -> node.member().node() == old.node() && !node.isDown())) {
                 throw new ClusterException(id + " is still running. Stop it first");
             }
             Topology topology = cluster.config().topology();
-            List<Member> fence = group.stream()
+            Topology running = running(cluster.config(), nodes, old);
+            List<Topology> fenced = voter ? List.of(running, topology) : List.of();
+            List<Member> up = group.stream()
+                    .filter(node -> !node.isDown())
                     .map(NodeStatus::member)
-                    .filter(member ->
-                            member.node() != old.node() && topology.replicaOf(member.node()) < topology.voting())
                     .toList();
-            int needed = voter ? topology.voting() - topology.majority() + 1 : 0;
-            requireFence(
-                    needed,
-                    group.stream()
-                            .filter(node -> !node.isDown() && fence.contains(node.member()))
-                            .count());
+            fenced.forEach(each -> requireFence(each, old, up, List.of()));
 
             byte[] signingKey = Keys.newKey();
             var members = new ArrayList<>(cluster.config().everyMember());
             members.set(old.node(), successorOf(old, address, signingKey));
             ClusterFolder changed =
                     ClusterFileText.rewrite(cluster, cluster.config().with(new Roster(topology, members)));
+            Roster roster = changed.config().roster().under(running);
             List<Member> deciding = voter
-                    ? fence
+                    ? fenced.stream()
+                            .flatMap(each -> fenceOf(each, old).stream())
+                            .distinct()
+                            .map(cluster.config()::member)
+                            .toList()
                     : cluster.config().membersOf(topology.groupNumbers().getFirst());
-            List<String> unfenced = claimSlot(admin, deciding, cluster, changed);
-            requireFence(needed, deciding.size() - unfenced.size(), unfenced.toArray(String[]::new));
+            Map<Member, String> unreached = claimSlot(admin, deciding, roster, cluster, changed);
+            List<Member> told = deciding.stream()
+                    .filter(member -> !unreached.containsKey(member))
+                    .toList();
+            fenced.forEach(each -> requireFence(each, old, told, unreached.values()));
             List<String> reasons = List.copyOf(admin.announceToAll(
                             cluster.config().members().stream()
-                                    .filter(member -> member.node() != old.node())
+                                    .filter(member -> member.node() != old.node() && running.hasNode(member.node()))
                                     .toList(),
-                            changed.config().roster())
+                            roster)
                     .values());
 
             NodeFolder folder = changed.node(old.node());
@@ -74,7 +80,18 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
         }
     }
 
-    /** The roster that it announces has the file's epoch, and would admit a group that has never run. */
+    /** The file's epoch, unless its command has yet to tell the nodes. Only that command knows when it may begin. */
+    private static Topology running(ClusterConfig config, List<NodeStatus> nodes, Member old) {
+        Topology from = config.changes().from();
+        if (from == null || !from.hasNode(old.node())) {
+            return config.topology();
+        }
+        boolean begun =
+                nodes.stream().anyMatch(node -> from.hasNode(node.member().node()) && node.epoch() > from.epoch());
+        return begun ? config.topology() : from;
+    }
+
+    /** If the roster that it announces has the file's epoch, it would admit a group that has never run. */
     private void requireNoGroupAwaited(ClusterConfig config, List<NodeStatus> nodes) {
         List<Integer> joining = config.changes().moving();
         boolean begun = nodes.stream()
@@ -94,17 +111,17 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
      * Tells these nodes in turn, before any other, and returns those that it could not reach. Each takes one successor for
      * a slot, and any two fences share a node. So of two commands at once only one goes on, even in a group with no leader.
      */
-    private List<String> claimSlot(
-            AdminClient admin, List<Member> deciding, ClusterFolder before, ClusterFolder changed) {
-        var unreached = new ArrayList<String>();
+    private Map<Member, String> claimSlot(
+            AdminClient admin, List<Member> deciding, Roster roster, ClusterFolder before, ClusterFolder changed) {
+        var unreached = new LinkedHashMap<Member, String>();
         boolean taken = false;
         for (Member member : deciding) {
             try {
-                admin.announce(member.node(), changed.config().roster());
+                admin.announce(member.node(), roster);
                 taken = true;
             } catch (ClusterException e) {
                 if (!AdminClient.isLasting(e)) {
-                    unreached.add(member.id() + ": " + ClusterException.reason(e));
+                    unreached.put(member, member.id() + ": " + ClusterException.reason(e));
                 } else if (taken) {
                     throw ClusterException.of("nodes differ on who replaces " + id + ", so run this again", e);
                 } else {
@@ -128,13 +145,22 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
                 old.publicKeys());
     }
 
-    private void requireFence(int needed, long informed, String... reasons) {
+    private static List<Integer> fenceOf(Topology topology, Member old) {
+        return topology.votersOf(topology.groupOf(old.node())).stream()
+                .filter(node -> node != old.node())
+                .toList();
+    }
+
+    private void requireFence(Topology topology, Member old, List<Member> told, Collection<String> reasons) {
+        int needed = topology.voting() - topology.majority() + 1;
+        List<Integer> fence = fenceOf(topology, old);
+        long informed = told.stream().map(Member::node).filter(fence::contains).count();
         if (informed < needed && !force) {
             throw new ClusterException("to keep the old " + id + " out, " + needed + " other replicas of its group must"
                     + " be told, and only " + informed
                     + " can be. Start the others and try again, or use --force if the"
                     + " old machine can never run again"
-                    + Stream.of(reasons).map(reason -> "\n  " + reason).collect(Collectors.joining()));
+                    + reasons.stream().map(reason -> "\n  " + reason).collect(Collectors.joining()));
         }
     }
 

@@ -7,6 +7,7 @@ import dev.stillframe.cluster.Identity;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.Roster;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -39,11 +40,9 @@ record RosterFile(NodeFolder folder, DataFolder data) {
         if (roster.topology().isVoter(folder.member().node())
                 && roster.topology().hasOutgrown(keptReplicas)) {
             setDataAside("outgrown-" + roster.topology().epoch());
-        } else if (kept != null
-                && kept.topology().hasNode(folder.member().node())
-                && !folder.config().changes().unfinished().isEmpty()) {
-            // Only the command knows when its change may begin. If it has begun, the peers will say so.
-            roster = roster.under((heard == null ? kept : heard).topology());
+        }
+        if (!folder.config().changes().unfinished().isEmpty()) {
+            roster = heldBack(roster, heard == null ? kept : heard);
         }
         // Under an older version, the first epoch can be followed only by the upgrade.
         if (roster.topology().epoch() > 0 || roster.topology().version() >= Version.THIRD) {
@@ -57,6 +56,22 @@ record RosterFile(NodeFolder folder, DataFolder data) {
             Halt.removed();
         }
         return folder.config().with(roster);
+    }
+
+    /**
+     * Only the command knows when its change may begin. If it has begun, the peers will say so. But more replicas are never
+     * held back: they have no vote yet, and an old disk that did not know of them could serve without asking them.
+     */
+    private Roster heldBack(Roster roster, @Nullable Roster known) {
+        Topology begun = folder.config().changes().from();
+        if (known != null && (begun == null || known.topology().epoch() >= begun.epoch())) {
+            begun = known.topology();
+        }
+        return begun != null
+                        && begun.hasNode(folder.member().node())
+                        && begun.replicas() >= roster.topology().replicas()
+                ? roster.under(begun)
+                : roster;
     }
 
     /** It blocks the node for a sync, which is rare, and spares the links a state between knowing and remembering. */
