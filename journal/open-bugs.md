@@ -9,10 +9,11 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 |--:|---|---|---|
 | 40 | The disk of a group's only replica serves alone after the group has grown, if no peer can reach it | Its files are those of an ordinary restart of a group of one. It is fixed with a peer up | `old-disk-no-peer` |
 | 6 | A `put` in the wrong shard is acknowledged, in a table that declares nothing and is scanned or read by other keys | Nothing says whose its rows are. It is refused for declared tables, and for those that are only read by key | `scanned-table-misplaces-rows` |
-| 10 | After a rollback, a row that is deleted and made again in a later update loses the newer version's fields | They go with the delete. Refusing such deletes was not tried | `remade-row-drops-field` |
+| 10 | After a rollback, a row that is deleted and made again in a later update loses the newer version's fields | They go with the delete. Refusing every such delete would stop outboxes and carts during a rollback | `remade-row-drops-field` |
 | 56 | Behind a proxy that resends, a committed update is reported as refused | A verdict covers only the proxy's last try. The manual now forbids resending. Doubting refusals that come through a gateway was not tried | `resending-proxy-denies-commit` |
 | 69 | `verify` accepts an invented `trace` | No signature covers it. That needs a new format of proof, which was not tried | `verify-accepts-edits` |
 | 201 | A few arguments of 2 MB that decode to 60 MB each end the node of a full group | Parsing has a fixed allowance, which is reserved in no room. Not tried | `wide-arguments-end-node` |
+| 204 | A replica that copies the state over a slow link stops every update of its group, for 50 s in one run | The fix of bugs 73 and 74 refuses updates once the kept log has taken its share, with no floor. It stays, since before it the source ran out of memory. Found by the tester of the fixes to memory (a model) | `slow-copy-stops-updates` |
 | 85 | One large write on a slow link causes endless elections | Heartbeats queue behind it, and patience assumes 40 MB/s. Not tried | `slow-link-endless-elections` |
 | 92 | One group's slow disks make a healthy group refuse updates | Updates that wait for it count as the leader's backlog. Not tried | `slow-group-refuses-others-updates` |
 | 165 | Long reads on the only reader make updates miss their deadline | An update's reads wait behind them on the slow lane. Found by the tester of the core (a model). Not tried | `long-reads-refuse-updates` |
@@ -42,6 +43,7 @@ Under cluster version 2, which lasts until `stillframe upgrade`, bugs 6, 10, 26,
 | 23, 24 | A restored folder that has already run, copied over data of 0.2.0, is not noticed. Nor is a copy from before the first deployment that replaces every replica's data |
 | 44 | A read takes a token of the lost history. A handler whose run was lost runs again. A group of empty disks that is forced through the raw route is not kept apart |
 | 45 | After a power cut, damage to the last seconds of a log can look like a torn write |
+| 47 | An empty disk beside the file of an unfinished `upgrade`, or one that 0.2.0 left unfinished, takes its epoch |
 | 48 | A drop's second round does not check its reservation. A `group remove` that fails midway may leave another group marked |
 | 51 | An edit that strikes a group out of a 0.1.0 file, and moves the ports to match, passes |
 | 55 | Code that only the JDK calls on a shard key is not compared, nor is a rollback's |
