@@ -22,6 +22,11 @@ public final class ReadBack {
         this.bytes = allowance.bytes();
     }
 
+    /** What the last reading had too little of, if that is why it failed. */
+    public Allowance.@Nullable Exceeded exceeded() {
+        return allowance.exceeded();
+    }
+
     /** Why a reading of this type fails, or null. It is left out if the type has no constructor that could refuse. */
     public @Nullable String whyNot(Codec type, Supplier<@Nullable Object> reading) {
         if (!program.evolution().runsConstructors(type)) {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An empty body, or the count and the items. An empty list is no level of nesting, as it may stand for a missing one. */
 final class ListCodec extends Codec {
+    private static final long BOXES_AT_ONCE = 1024;
+
     final Codec item;
     final FrozenList empty = new FrozenList(this, new Object[0]);
 
@@ -45,7 +47,7 @@ final class ListCodec extends Codec {
         if (!walk.isolating) {
             return value;
         }
-        countArray(items.length, 0);
+        countArray(items.length);
         // The collection may be a service's own class, which could have kept the array.
         FrozenList copy = new FrozenList(this, items.clone());
         if (walk.estimated) {
@@ -118,12 +120,17 @@ final class ListCodec extends Codec {
             return empty;
         }
         int count = in.below(length);
-        countArray(count, item instanceof IntegerCodec ? HeapAccount.BOX_BYTES : 0);
+        countArray(count);
         @Nullable Object[] items = new Object[count];
+        long boxes = 0;
         for (int i = 0; i < items.length; i++) {
             int inside = Walk.inside(depth);
             items[i] = item instanceof IntegerCodec numbers ? numbers.decodeItem(in) : item.decode(in, inside);
+            if (item instanceof IntegerCodec && isBoxedAnew(items[i]) && ++boxes % BOXES_AT_ONCE == 0) {
+                HeapAccount.add(BOXES_AT_ONCE * HeapAccount.BOX_BYTES);
+            }
         }
+        HeapAccount.add(boxes % BOXES_AT_ONCE * HeapAccount.BOX_BYTES);
         return new FrozenList(this, items);
     }
 
@@ -156,12 +163,17 @@ final class ListCodec extends Codec {
         } catch (BadValueException e) {
             throw e.inItem(items.size());
         }
-        countArray(items.size(), 0);
+        countArray(items.size());
         return new FrozenList(this, items.toArray());
     }
 
-    private static void countArray(long items, int bytesOfEach) {
-        HeapAccount.add(HeapBytes.of(items * HeapAccount.REFERENCE_BYTES) + items * bytesOfEach);
+    /** The JVM shares the boxes of numbers that fit in a byte. */
+    private static boolean isBoxedAnew(@Nullable Object item) {
+        return item instanceof Number number && number.longValue() != number.byteValue();
+    }
+
+    private static void countArray(long items) {
+        HeapAccount.add(HeapBytes.of(items * HeapAccount.REFERENCE_BYTES));
     }
 
     @Override

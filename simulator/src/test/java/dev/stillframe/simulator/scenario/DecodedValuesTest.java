@@ -14,6 +14,7 @@ class DecodedValuesTest {
             @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
             record Wide(long a, long b, long c, long d, long e, long f, long g, long h, long i, long j) {}
             record User(Set<Long> followers) {}
+            record Day(List<Integer> minutes) {}
             record Sheet(List<Wide> lines) {}
             @Service(name = "front") class Front {
                 static final Table<Integer, User> USERS = Table.of("users", Integer.class, User.class);
@@ -24,6 +25,13 @@ class DecodedValuesTest {
                     for (long id = 0; id < 10_000; id++) { ids.add(id); }
                     cx.put(USERS, key, new User(ids));
                     cx.put(SHEETS, key, new Sheet(Collections.nCopies(20_000, new Wide(0, 0, 0, 0, 0, 0, 0, 0, 0, 0))));
+                }
+                static final Table<Integer, Day> DAYS = Table.of("days", Integer.class, Day.class);
+                @Exposed public static void open(Update cx, int value) { cx.put(DAYS, value, new Day(Collections.nCopies(10_000, value))); }
+                @Exposed public static int gather(Read cx, int value) {
+                    List<Day> days = new ArrayList<>();
+                    for (int i = 0; i < 120; i++) { days.add(cx.get(DAYS, value).get()); }
+                    return days.size();
                 }
                 @Exposed public static int share(Read cx, int times) {
                     return cx.askEach(Back::length, Collections.nCopies(times, new byte[1_000_000])).get().size();
@@ -58,6 +66,15 @@ class DecodedValuesTest {
         assertThat(stage.readWithin(5_000, 0, "front." + read, 2).outcome()).isEqualTo("2");
         assertThat(stage.readWithin(5_000, 0, "front." + read, 40).message()).contains("alone needs more than");
         stage.assertUnharmed();
+    }
+
+    @Test
+    void numbersCountOnlyIfTheyTakeAnObjectOfTheirOwn() {
+        stage.update(0, "front.open", 1).result();
+        stage.update(0, "front.open", 1000).result();
+
+        assertThat(stage.readWithin(5_000, 0, "front.gather", 1).outcome()).isEqualTo("120");
+        assertThat(stage.readWithin(5_000, 0, "front.gather", 1000).message()).contains("reads may hold");
     }
 
     @Test

@@ -384,7 +384,11 @@ final class UpdateRun extends Run implements Update {
     private void requireReadable(Codec codec, Supplier<@Nullable Object> reading) {
         String reason = refusal != null || regime.version() < Version.THIRD ? null : readBack.whyNot(codec, reading);
         if (reason != null) {
-            refusal = new Failure(Code.SERVICE_ERROR, path() + " stores or sends what could never be read: " + reason);
+            // Followers have looser limits, so they could not reproduce a service's error that came of the leader's.
+            Allowance.Exceeded exceeded = readBack.exceeded();
+            refusal = exceeded != null
+                    ? Budget.over(exceeded, limits, "reading a value that " + path() + " stores or sends")
+                    : new Failure(Code.SERVICE_ERROR, path() + " stores or sends what could never be read: " + reason);
         }
     }
 
