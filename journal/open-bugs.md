@@ -17,6 +17,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 85 | One large write on a slow link causes endless elections | Heartbeats queue behind it, and patience assumes 40 MB/s. Not tried | `slow-link-endless-elections` |
 | 92 | One group's slow disks make a healthy group refuse updates | Updates that wait for it count as the leader's backlog. Not tried | `slow-group-refuses-others-updates` |
 | 165 | Long reads on the only reader make updates miss their deadline | An update's reads wait behind them on the slow lane. Found by the tester of the core (a model). Not tried | `long-reads-refuse-updates` |
+| 202 | A full group refuses a read that goes through a few megabytes of rows | The fix of bug 35 counts all that a call has decoded, also what it has let go of. Only the price of small numbers was mended | `decoded-rows-refuse-read` |
 | 96 | Honest calls of a method fail on a node where a call of it has hung in the JDK | The node bans the method. Not tried. The bug's two other scripts pass | `beside-stalled` |
 | 173 | A rollback is refused across a change, under 0.2.0, of a read that only its own service calls | The rule of bug 7. Sparing it needs a graph of calls. Found by the tester of the fixes to deployments (a model) | `upgrade-ends-rollback` |
 | 106 | A move that was undone begins again | The command polls with the request that begins a move. Not tried | `undone-move-begins-again` |
@@ -55,6 +56,7 @@ Under cluster version 2, which lasts until `stillframe upgrade`, bugs 6, 10, 26,
 | 89 | A handler with too many calls is failed only once it makes 1,001 within 10 s, so in a busy group its queue waits for `skip` |
 | 104 | `BitSet` is refused, and four rare patterns are `over_budget`. `docs/determinism.md` lists them |
 | 105 | Messages wait while only the link between two leaders is cut |
+| 106 | `messages skip` cannot free a queue that is larger than the reserve, and says so |
 | 116 | A lost resharding that cannot be repeated keeps its group apart, and only a backup leads back |
 | 118 | A message fails if two nodes die under it within a minute |
 | 130 | Elections under all-to-all messages over 256 shards were not tried again |
