@@ -91,7 +91,9 @@ public final class Growth implements AutoCloseable {
             int group = config().group(name);
             require(topology().groupNumbers().size() > 1, name + " is the only group");
             List<NodeStatus> nodes = epochs.admin().status();
-            require(nodes.stream().anyMatch(NodeStatus::isReady), "no node is ready to say what " + name + " holds");
+            require(
+                    nodes.stream().anyMatch(node -> node.isReady() || node.leadsApart()),
+                    "no node is ready to say what " + name + " holds");
             List<Integer> silent = topology().groupNumbers().stream()
                     .filter(each -> cannotBeAsked(each, nodes))
                     .sorted(Comparator.comparing(each -> each != group))
@@ -153,7 +155,11 @@ public final class Growth implements AutoCloseable {
                 .filter(member -> !epochs.moving(true).contains(member))
                 .toList();
         try {
-            return admin.tellLeader(admin.anyReady(known).node(), group, path, "")
+            // No node may be ready while a group is apart, and that may be waiting for the one to be removed.
+            Member through = admin.leader(group)
+                    .filter(leader -> admin.status(leader.node()).leadsApart())
+                    .orElseGet(() -> admin.anyReady(known));
+            return admin.tellLeader(through.node(), group, path, "")
                     .path("waiting")
                     .valueStream()
                     .map(JsonNode::asText)

@@ -3,6 +3,9 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.core.across.message.Timer;
+import dev.stillframe.core.across.message.TimerQuery;
+import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.runtime.call.Answer;
@@ -139,6 +142,128 @@ class LostMajorityTest {
         assertThat(stage.warnings()).isEmpty();
     }
 
+    /** g1 has lost nothing, or only the resharding, but is apart as well. */
+    @ParameterizedTest
+    @CsvSource({"4, false", "1, false", "4, true", "1, true"})
+    void aRepeatedReshardingDoesNotWinBackAShardThatLeft(int shards, boolean bothRepeat) {
+        forEachKey("orders.count");
+        lose(
+                () -> {
+                    move("counts-0", 0, 1);
+                    forEachKey("counts.add");
+                    stage.runFor(1_500);
+                    if (bothRepeat) {
+                        cluster.machine(3).kill();
+                        stage.runFor(1_500);
+                    }
+                    reshard(1, shards);
+                },
+                0);
+        cluster.group(1).stream()
+                .filter(Machine::isUp)
+                .forEach(bothRepeat ? LostMajorityTest::loseDisk : Machine::kill);
+        force(1);
+        force(0);
+        startAll();
+
+        assertThat(counts()).containsOnly("2");
+        forEachKey("counts.add");
+        assertThat(counts()).containsOnly("3");
+        assertThat(stage.warnings()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRemovedServiceHasOneHomeWhenItReturns(int group) {
+        byte[] larger = largerJar();
+        cluster.deploy(larger, 1);
+        move("spare", 2, 1);
+        update("spare.add", "{}");
+        lose(
+                () -> {
+                    move("spare", 1, 0);
+                    update("spare.add", "{}");
+                    cluster.deploy(JAR, 1);
+                },
+                group);
+        force(group);
+        assertThat(cluster.tryDeploy(CALLER, JAR, 1)).isInstanceOf(Answer.class);
+        startAll();
+        cluster.deploy(larger, 1);
+
+        assertOneCounter("spare", group == 0 ? 0 : 2);
+        move("spare", 0, 1);
+        assertOneCounter("spare", group == 0 ? 9 : 11);
+        assertThat(stage.warnings()).isEmpty();
+    }
+
+    @Test
+    void aGroupThatKeepsPartOfARemovedServiceAsksForItsCode() {
+        byte[] larger = largerJar();
+        cluster.deploy(larger, 1);
+        move("pair-0", 0, 1);
+        forEachKey("pair.add");
+        lose(
+                () -> {
+                    move("pair-0", 1, 0);
+                    forEachKey("pair.add");
+                    cluster.deploy(JAR, 1);
+                },
+                1);
+        force(1);
+        assertThat(cluster.tryDeploy(CALLER, JAR, 1)).isInstanceOf(Answer.class);
+        stage.runFor(5_000);
+        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("a version that has pair"));
+
+        assertThat(cluster.tryDeploy(CALLER, larger, 1)).isInstanceOf(Answer.class);
+        startAll();
+        assertThat(counts("pair")).containsOnly("1", "2");
+        assertThat(stage.warnings()).isEmpty();
+    }
+
+    @Test
+    void aGroupThatIsApartCanDoWithoutADeadOneThatHoldsNoShard() {
+        send(1);
+        move("audit", 2, 0);
+        cluster.group(2).forEach(Machine::kill);
+        lose(() -> {}, 0);
+        force(0);
+        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("waits to hear from the leader of g2"));
+        long epoch = cluster.topology().epoch();
+
+        assertThat(stage.administer(0, 0, new Command.WriteOff(1, epoch)).message())
+                .contains("g1 holds");
+        assertThat(stage.administer(0, 0, new Command.WriteOff(2, epoch)).body().get("waiting"))
+                .isEmpty();
+    }
+
+    @Test
+    void timersThatStandInTheWayOfALostReshardingCanBeCancelledAgain() {
+        cluster.deploy(largerJar(), 1);
+        forEachKey("pair.order");
+        var cancel = new Command.Messages(
+                new Triage(Triage.Verb.CANCEL_TIMERS, new TimerQuery("pair", "", "", 0, Timer.Place.FIRST).toText()));
+        lose(
+                () -> {
+                    List.of(0, 1)
+                            .forEach(group ->
+                                    stage.administer(CALLER, group, cancel).body());
+                    stage.administer(CALLER, 0, new Command.ReshardService("pair", 4))
+                            .body();
+                    stage.runFor(3_000);
+                },
+                0);
+        force(0);
+        stage.runFor(5_000);
+        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("it has timers"));
+
+        stage.administer(CALLER, 0, cancel).body();
+        startAll();
+
+        assertThat(counts("pair")).containsOnly("1");
+        assertThat(stage.warnings()).isEmpty();
+    }
+
     /** The survivor stops at one moment of the change, and the disks go a little or a lot later. */
     @ParameterizedTest
     @CsvSource({
@@ -251,14 +376,39 @@ class LostMajorityTest {
         assertThat(added).allMatch(machine -> machine.replica().isReady());
     }
 
+    /** It adds spare, in g2, and pair, in g0 and g1. */
+    private static byte[] largerJar() {
+        return TestJars.compile(
+                SOURCE.formatted(1).replace("Counts.class}", "Counts.class, Spare.class, Pair.class}") + """
+                @Service(name = "spare") class Spare {
+                    static final Table<Boolean, Integer> ALL = Table.of("all", Boolean.class, Integer.class);
+                    @Exposed public static int add(Update cx) { int n = cx.get(ALL, true).orElse(0) + 1; cx.put(ALL, true, n); return n; }
+                    @Exposed public static int get(Read cx) { return cx.get(ALL, true).orElse(0); }
+                }
+                @Service(name = "pair", shards = 2) class Pair {
+                    @Exposed public static void order(Update cx, @ShardKey int key) { cx.send(Pair::add, key, Pair::added, key); }
+                    public static void added(Update cx, Integer key, Outcome<Integer> outcome) { cx.sendAt(cx.now().plusSeconds(3600), Pair::add, key); }
+                    @Exposed public static boolean stop(Update cx, @ShardKey int key) { return cx.cancel(key); }
+                    static final Table<Integer, Integer> N = Table.of("n", Integer.class, Integer.class).shardedByKey();
+                    @Exposed public static int add(Update cx, @ShardKey int key) { cx.put(N, key, cx.get(N, key).orElse(0) + 1); return key; }
+                    @Exposed public static int get(Read cx, @ShardKey int key) { return cx.get(N, key).orElse(0); }
+                }
+                """);
+    }
+
     private Stage.Reply changesSince(String token) {
         return stage.export(CALLER, (exports, done) -> exports.changes("orders", "sent", token, done));
     }
 
     private void assertOneCounter(int before) {
+        assertOneCounter("audit", before);
+    }
+
+    private void assertOneCounter(String service, int before) {
         for (int node = 0; node < 9; node++) {
-            assertThat(fresh(node, "audit.get", "{}")).isEqualTo(String.valueOf(before + node));
-            assertThat(stage.update(node, "audit.add", "{}").outcome()).isEqualTo(String.valueOf(before + node + 1));
+            assertThat(fresh(node, service + ".get", "{}")).isEqualTo(String.valueOf(before + node));
+            assertThat(stage.update(node, service + ".add", "{}").outcome())
+                    .isEqualTo(String.valueOf(before + node + 1));
         }
     }
 
@@ -281,8 +431,12 @@ class LostMajorityTest {
     }
 
     private List<String> counts() {
+        return counts("counts");
+    }
+
+    private List<String> counts(String service) {
         return IntStream.range(0, KEYS)
-                .mapToObj(key -> fresh(CALLER, "counts.get", key))
+                .mapToObj(key -> fresh(CALLER, service + ".get", key))
                 .toList();
     }
 
@@ -306,10 +460,14 @@ class LostMajorityTest {
     }
 
     private void reshard(int shards) {
-        stage.administer(CALLER, 0, new Command.ReshardService("counts", shards))
+        reshard(0, shards);
+    }
+
+    private void reshard(int group, int shards) {
+        stage.administer(CALLER, group, new Command.ReshardService("counts", shards))
                 .body();
         stage.runFor(3_000);
-        assertThat(stage.administer(CALLER, 0, new Command.ReshardService("counts", shards))
+        assertThat(stage.administer(CALLER, group, new Command.ReshardService("counts", shards))
                         .body()
                         .get("stage")
                         .asText())

@@ -4,6 +4,7 @@ import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.node.Node;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** What a group does about its moves when its history has gone back, and it cannot tell how far they had come. */
@@ -33,14 +34,11 @@ public final class LostMoves {
 
     /** Marks the rows of a shard that has left in the lost entries, for {@link #clear} to delete. */
     public static void evict(WritableRows state, Shard shard, Homes.Home home) {
-        new Move(
-                        shard.name(),
-                        0,
-                        Move.Phase.PURGING,
-                        home.group(),
-                        home.epoch(),
-                        Move.tablesOf(shard),
-                        Bookmark.start(0))
-                .store(state);
+        evict(state, shard.name(), Move.tablesOf(shard), home);
+    }
+
+    /** The same for a shard of a removed service, given the prefixes of its tables. */
+    public static void evict(WritableRows state, String shard, List<Long> tables, Homes.Home home) {
+        new Move(shard, 0, Move.Phase.PURGING, home.group(), home.epoch(), tables, Bookmark.start(0)).store(state);
     }
 }

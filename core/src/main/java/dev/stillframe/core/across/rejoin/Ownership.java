@@ -2,7 +2,6 @@ package dev.stillframe.core.across.rejoin;
 
 import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
 import dev.stillframe.core.group.catalog.Homes.Home;
-import dev.stillframe.core.group.catalog.Shard;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -11,17 +10,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a shard belongs to a group that is apart. The other groups did not all answer at one moment. */
 final class Ownership {
-    private final Shard shard;
+    private final String shard;
+    private final int firstGroup;
     private final int self;
     private final Home own;
     private final Collection<Ties> others;
 
-    /** {@code shard} is as the group itself has it. */
-    Ownership(Shard shard, int self, Collection<Ties> others) {
+    Ownership(String shard, int firstGroup, Ties own, Collection<Ties> others) {
         this.shard = shard;
-        this.self = self;
-        this.own = new Home(shard.group(), shard.placement().homes().epochOf(shard.name()));
+        this.firstGroup = firstGroup;
+        this.self = own.group();
+        this.own = homeIn(own);
         this.others = others;
+    }
+
+    boolean isHeld() {
+        return own.group() == self;
     }
 
     boolean isClaimedElsewhere() {
@@ -38,7 +42,7 @@ final class Ownership {
         Home latest = Stream.concat(Stream.of(own), others.stream().map(this::homeIn))
                 .max(Comparator.comparingLong(Home::epoch).thenComparing(home -> home.group() == self))
                 .orElseThrow();
-        return own.group() == self ? whileHeld(latest) : whileNotHeld(latest);
+        return isHeld() ? whileHeld(latest) : whileNotHeld(latest);
     }
 
     private @Nullable Home whileHeld(Home latest) {
@@ -81,8 +85,6 @@ final class Ownership {
     }
 
     private Home homeIn(Ties ties) {
-        return new Home(
-                ties.homes().groupOf(shard.name(), shard.firstGroup()),
-                ties.homes().epochOf(shard.name()));
+        return new Home(ties.homes().groupOf(shard, firstGroup), ties.homes().epochOf(shard));
     }
 }

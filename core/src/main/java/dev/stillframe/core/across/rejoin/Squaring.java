@@ -9,14 +9,17 @@ import dev.stillframe.core.across.reshard.LostReshardings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Tally;
 import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -52,7 +55,7 @@ final class Squaring {
             return;
         }
         requireSameReleases();
-        if (beginResharding(reshardings) || placeShards()) {
+        if (beginResharding(reshardings) || placeShards() || placeRemoved()) {
             return;
         }
         raiseCounts();
@@ -65,8 +68,12 @@ final class Squaring {
 
     private boolean isClaimedElsewhere(String name) {
         return catalog.shards().stream()
-                .anyMatch(shard ->
-                        shard.name().equals(name) && new Ownership(shard, node.group(), others).isClaimedElsewhere());
+                .anyMatch(
+                        shard -> shard.name().equals(name) && ownershipOf(shard).isClaimedElsewhere());
+    }
+
+    private Ownership ownershipOf(Shard shard) {
+        return new Ownership(shard.name(), shard.firstGroup(), own, others);
     }
 
     /** Groups differ after a deployment that stopped halfway too, so it is enough to run what one other does. */
@@ -107,7 +114,7 @@ final class Squaring {
         SortedMap<String, Homes.Home> homes = new TreeMap<>(own.homes().moved());
         String unsettled = null;
         for (Shard shard : catalog.shards()) {
-            var ownership = new Ownership(shard, node.group(), others);
+            var ownership = ownershipOf(shard);
             Homes.Home home = ownership.home();
             if (home == null) {
                 unsettled = shard.name();
@@ -123,9 +130,79 @@ final class Squaring {
             return true;
         }
         if (unsettled != null) {
-            throw new Obstacle("it waits for the other groups to agree on where " + unsettled + " lies");
+            throw unsettled(unsettled);
         }
         return false;
+    }
+
+    /** The shards of a removed service keep their homes and rows for its return. */
+    private boolean placeRemoved() throws Obstacle {
+        Map<String, Integer> firstGroups = homesOfRemoved();
+        String unsettled = null;
+        for (Leftovers.Service service : removed().toList()) {
+            Homes.Count count = own.homes().resharded().get(service.name());
+            if (catalog.service(service.name()) != null
+                    || (count != null && count.shards() != service.shards().size())) {
+                continue;
+            }
+            Homes homes = own.homes();
+            List<String> left = new ArrayList<>();
+            boolean keepsSome = false;
+            for (String shard : service.shards()) {
+                var ownership = new Ownership(shard, Objects.requireNonNull(firstGroups.get(shard)), own, others);
+                Homes.Home home = ownership.home();
+                if (home == null) {
+                    unsettled = shard;
+                } else if (!ownership.isSettledAs(home)) {
+                    homes = homes.with(shard, home);
+                }
+                if (ownership.isHeld() && home != null && home.group() != node.group()) {
+                    left.add(shard);
+                } else {
+                    keepsSome |= ownership.isHeld();
+                }
+            }
+            if (!homes.equals(own.homes())) {
+                evictRemoved(service.name(), left, keepsSome, homes);
+                edit.place(homes);
+                return true;
+            }
+        }
+        if (unsettled != null) {
+            throw unsettled(unsettled);
+        }
+        return false;
+    }
+
+    /** Only a service's code can tell which of its tables here are which shard's. */
+    private void evictRemoved(String service, List<String> shards, boolean keepsSome, Homes homes) throws Obstacle {
+        if (shards.isEmpty()) {
+            return;
+        }
+        Leftovers leftovers = Leftovers.of(edit.state());
+        List<Leftovers.Table> tables = leftovers.tables().stream()
+                .filter(table -> table.service().equals(service))
+                .toList();
+        if (keepsSome && !tables.isEmpty()) {
+            throw new Obstacle("it has lost a move of " + shards.getFirst()
+                    + ": `stillframe deploy` a version that has " + service);
+        }
+        List<Long> prefixes = tables.stream().map(Leftovers.Table::prefix).toList();
+        for (String shard : shards) {
+            LostMoves.evict(
+                    edit.state(),
+                    shard,
+                    prefixes,
+                    Objects.requireNonNull(homes.moved().get(shard)));
+        }
+        for (Leftovers.Table table : tables) {
+            leftovers = leftovers.without(table);
+        }
+        leftovers.store(edit.state());
+    }
+
+    private static Obstacle unsettled(String shard) {
+        return new Obstacle("it waits for the other groups to agree on where " + shard + " lies");
     }
 
     /** A sender numbers its next message after all that were handled, and a receiver waits for none that is gone. */
@@ -151,7 +228,7 @@ final class Squaring {
     /** Where the shards of removed services were first placed. Their messages are still counted. */
     private Map<String, Integer> homesOfRemoved() {
         Map<String, Integer> homes = new HashMap<>();
-        all().flatMap(ties -> ties.removed().stream()).forEach(service -> {
+        removed().forEach(service -> {
             for (int index = 0; index < service.shards().size(); index++) {
                 homes.put(
                         service.shards().get(index),
@@ -159,6 +236,10 @@ final class Squaring {
             }
         });
         return homes;
+    }
+
+    private Stream<Leftovers.Service> removed() {
+        return all().flatMap(ties -> ties.removed().stream()).distinct();
     }
 
     private Stream<Ties> all() {

@@ -17,12 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One term's work in a group whose history has gone back: it undoes an open resharding, and repeats alone those that it lost. */
 public final class LostReshardings {
+    private static final long TRY_AGAIN_MICROS = 3_000_000;
+
     private final Node node;
     private final Ledger ledger;
     private final Participant participant;
 
     /** What this term has begun. Any other that is undecided is undone. */
     private @Nullable Plan repeated;
+
+    /** What stopped the last try. An operator may put it right. */
+    private @Nullable String problem;
+
+    private long tryAgainAt;
 
     public LostReshardings(Node node, Ledger ledger, Catalogs catalogs, Leaders leaders, Steps steps) {
         this.node = node;
@@ -37,8 +44,16 @@ public final class LostReshardings {
     /** Takes the certified state's resharding a step toward its end, and returns false if there is none. */
     public boolean pursue() {
         Reshard own = Reshard.of(ledger.certified().state());
+        if (own == null || own.isDecided()) {
+            problem = null;
+        }
         if (own == null) {
             return false;
+        }
+        if (participant.problem() != null && node.timers().isDue(tryAgainAt)) {
+            problem = participant.problem();
+            tryAgainAt = node.now() + TRY_AGAIN_MICROS;
+            participant.forgetProblem();
         }
         boolean wanted = own.plan().equals(repeated);
         if (own.isDecided() || (wanted && own.phase() != Reshard.Phase.SEALED)) {
@@ -50,7 +65,7 @@ public final class LostReshardings {
     }
 
     public @Nullable String problem() {
-        return participant.problem() == null ? null : "it cannot repeat a resharding, since " + participant.problem();
+        return problem == null ? null : "it cannot repeat a resharding, since " + problem;
     }
 
     /** Begins to sort this group's rows into the shards that the other groups have, or says why it cannot. */

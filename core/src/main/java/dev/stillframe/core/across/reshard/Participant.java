@@ -13,7 +13,6 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
-import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
@@ -107,7 +106,8 @@ final class Participant {
                             edit.state(), plan.service(), plan.holders().size(), plan.shards());
                     TimerSorting.begin(
                             edit.state(), plan.service(), plan.holders().size(), plan.shards());
-                    edit.place(plan.appliedTo(Homes.of(edit.state())));
+                    Deployment before = Deployment.of(edit.state().get(Deployment.key()));
+                    edit.place(before.apart() ? plan.repeatedOn(before.homes()) : plan.appliedTo(before.homes()));
                 }
                 new Reshard(
                                 own.plan(),
@@ -142,6 +142,12 @@ final class Participant {
     @Nullable
     String problem() {
         return problem;
+    }
+
+    /** Has it look again at what stood in its way. */
+    void forgetProblem() {
+        problem = null;
+        copyingFrom = null;
     }
 
     void report(Reshard own) {

@@ -8,6 +8,7 @@ import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -62,9 +63,31 @@ public record Plan(String service, long id, int shards, List<Integer> holders, L
     }
 
     Homes appliedTo(Homes before) {
+        return appliedTo(before, _ -> id);
+    }
+
+    /**
+     * For a group that repeats it alone, whose holders may be out of date. Each new home is only as late as those that it comes
+     * of, so it loses to that of any group that remembers more.
+     */
+    Homes repeatedOn(Homes before) {
+        return appliedTo(before, index -> {
+            int holder = holders.get(index % holders.size());
+            return IntStream.iterate(index % holders.size(), old -> old < holders.size(), old -> old + shards)
+                    .mapToObj(old -> Shard.nameOf(service, old))
+                    .filter(old -> before.groupOf(old, holder) == holder)
+                    .mapToLong(before::epochOf)
+                    .max()
+                    .orElse(0);
+        });
+    }
+
+    private Homes appliedTo(Homes before, IntToLongFunction epochOf) {
         Homes after = before.with(service, new Homes.Count(shards, id));
         for (int index = 0; index < shards; index++) {
-            after = after.with(Shard.nameOf(service, index), new Homes.Home(holders.get(index % holders.size()), id));
+            after = after.with(
+                    Shard.nameOf(service, index),
+                    new Homes.Home(holders.get(index % holders.size()), epochOf.applyAsLong(index)));
         }
         return after;
     }

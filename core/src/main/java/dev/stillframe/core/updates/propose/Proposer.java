@@ -4,6 +4,7 @@ import dev.stillframe.core.across.message.Acknowledgements;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Courier;
 import dev.stillframe.core.across.message.TimerSorting;
+import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.across.rejoin.Rejoiner;
@@ -210,18 +211,19 @@ public final class Proposer {
         turnstile.pass(() -> add(jobFor(ticket)));
     }
 
-    /** A group that is apart may need a deployment to rejoin, and the cluster may need a change of its nodes. */
+    /** A group that is apart may need a deployment, fewer timers or a change of the cluster's nodes to rejoin. */
     private static boolean needsRejoining(Command command) {
         return switch (command) {
             case Command.Call _,
                     Command.Recall _,
-                    Command.Messages _,
                     Command.Drop _,
                     Command.MoveShard _,
                     Command.RetireGroup _,
-                    Command.WriteOff _,
                     Command.DescribeShards _,
                     Command.ReshardService _ -> true;
+            case Command.Messages messages ->
+                messages.triage().verb() != Triage.Verb.LIST_TIMERS
+                        && messages.triage().verb() != Triage.Verb.CANCEL_TIMERS;
             default -> false;
         };
     }
