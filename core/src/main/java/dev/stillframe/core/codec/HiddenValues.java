@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The account of the values that one run finds in unknown fields, and of those that it leaves. Nothing in a new record
  * says which old one it stands for. So a value is in doubt if it is gone, and the run has made any record of its type. A copy
- * elsewhere may be only a history. So it is in doubt too if it has left its row, and such a record has taken no other's place.
+ * elsewhere may be only a history. So it is in doubt too if it has left its field, and such a record has taken no other's place.
  */
 public final class HiddenValues {
     private record Value(Class<?> record, int tag, ByteBuffer bytes) {}
+
+    /** @param route the tags of the fields that lead from the row to the value's record */
+    private record Located(Value value, String route) {}
 
     /** How many more copies the run has taken out of rows than it has stored or sent. */
     private final Map<Value, Integer> taken = new HashMap<>();
@@ -24,7 +27,7 @@ public final class HiddenValues {
     private final Set<Value> received = new HashSet<>();
     private final Set<Value> left = new HashSet<>();
 
-    /** Those that are no longer in the row or the message where they were. */
+    /** Those that are no longer in the field of a row, or in the message, where they were. */
     private final Set<Value> displaced = new HashSet<>();
 
     private final Set<Class<?>> made = new HashSet<>();
@@ -43,11 +46,11 @@ public final class HiddenValues {
 
     /** Notes what has become of a row, which is null if it stays deleted. */
     public void replace(Codec codec, byte @Nullable [] before, byte @Nullable [] after) {
-        Map<Value, Integer> stayed = new HashMap<>();
-        forEach(codec, after, value -> stayed.merge(value, 1, Integer::sum));
-        forEach(codec, before, value -> {
-            if (stayed.merge(value, -1, Integer::sum) < 0) {
-                displaced.add(value);
+        Map<Located, Integer> stayed = new HashMap<>();
+        locate(codec, after, found -> stayed.merge(found, 1, Integer::sum));
+        locate(codec, before, found -> {
+            if (stayed.merge(found, -1, Integer::sum) < 0) {
+                displaced.add(found.value());
             }
         });
     }
@@ -84,18 +87,22 @@ public final class HiddenValues {
     }
 
     private static void forEach(Codec codec, byte @Nullable [] bytes, Consumer<Value> action) {
+        locate(codec, bytes, found -> action.accept(found.value()));
+    }
+
+    private static void locate(Codec codec, byte @Nullable [] bytes, Consumer<Located> action) {
         StoredValue whole = bytes == null ? null : UnknownFields.withUnknown(codec, bytes);
         if (whole != null) {
-            forEach(whole, action);
+            locate(whole, "", action);
         }
     }
 
-    private static void forEach(StoredValue stored, Consumer<Value> action) {
+    private static void locate(StoredValue stored, String route, Consumer<Located> action) {
         RecordCodec record = stored.record;
         if (record != null) {
-            stored.unknown.forEach(
-                    (tag, field) -> action.accept(new Value(record.type, tag, ByteBuffer.wrap(field.toBytes(true)))));
+            stored.unknown.forEach((tag, field) -> action.accept(
+                    new Located(new Value(record.type, tag, ByteBuffer.wrap(field.toBytes(true))), route)));
         }
-        stored.parts.values().forEach(part -> forEach(part, action));
+        stored.parts.forEach((label, part) -> locate(part, record == null ? route : route + "." + label, action));
     }
 }

@@ -3,8 +3,11 @@ package dev.stillframe.core.codec;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.codec.TypeShape.Place;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -145,15 +148,30 @@ public final class Misreading {
         List<String> added = record.fieldNames().stream()
                 .filter(name -> newest.part(name) == null)
                 .toList();
-        // Two fields that were each added to a version with neither, and never met, are not one under two names.
+        // Two fields that were each added to a version with neither are not one, unless renames may lead between them.
         boolean unrelated = rollback
                 && past.stream()
                         .anyMatch(version -> version.part(removed) == null
                                 && added.stream().allMatch(name -> version.part(name) == null))
-                && past.stream()
-                        .noneMatch(version -> version.part(removed) != null
-                                && added.stream().anyMatch(name -> version.part(name) != null));
+                && Collections.disjoint(possibleNames(removed, record, past), added);
         return added.isEmpty() || unrelated ? null : ": " + Comparison.renaming(List.of(removed), added);
+    }
+
+    /** A rename goes by way of a version with both names. A field that the reader and the newest writer share is no such name. */
+    private static Set<String> possibleNames(String field, RecordCodec reader, List<Place> past) {
+        Set<String> shared = new HashSet<>(reader.fieldNames());
+        shared.retainAll(past.getFirst().names());
+        Set<String> names = new HashSet<>(Set.of(field));
+        for (int known = 0; known < names.size(); ) {
+            known = names.size();
+            for (Place version : past) {
+                if (!Collections.disjoint(version.names(), names)) {
+                    names.addAll(version.names());
+                    names.removeAll(shared);
+                }
+            }
+        }
+        return names;
     }
 
     private static List<Place> partsOf(List<Place> wholes, String name, Codec reader) {

@@ -165,6 +165,16 @@ class ReturningTypesTest {
     }
 
     @Test
+    void twoRenamesInARowAreOneAllTheSame() {
+        deploy(wallets("int id"), wallets("int id, int cents"));
+        deploy(wallets("int id, int cents, long amount"), wallets("int id, long amount"));
+        deploy(wallets("int id, long amount, long total"), wallets("int id, long total"));
+        stage.update(0, "bank.put", "{'id':1,'total':5}").result();
+
+        assertThat(refusalOf(wallets("int id, int cents"))).contains("removing [total] while adding [cents]");
+    }
+
+    @Test
     void aHiddenFieldKeepsItsTypeInAnotherTable() {
         String archive = TABLE + """
                 static final Table<Integer, Wallet> OLD = Table.of("old", Integer.class, Wallet.class);
