@@ -10,15 +10,22 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 40 | The disk of a group's only replica serves alone after the group has grown, if no peer can reach it | Its files are those of an ordinary restart of a group of one. It is fixed with a peer up | `old-disk-no-peer` |
 | 6 | A `put` in the wrong shard is acknowledged, in a table that declares nothing and is scanned or read by other keys | Nothing says whose its rows are. It is refused for declared tables, and for those that are only read by key | `scanned-table-misplaces-rows` |
 | 10 | After a rollback, a row that is deleted and made again in a later update loses the newer version's fields | They go with the delete. Refusing every such delete would stop outboxes and carts during a rollback | `remade-row-drops-field` |
+| 209 | A keyed retry runs twice, after a deployment changes the constructor of a record that the shard key is taken from | `Listing` (bug 177) leaves out the constructors of an argument's components. Found by the tester of the second fixes (a model). Not tried | `retry-after-component-shard-key` |
+| 210 | A collection of collections that was removed under 0.2.0 returns with another type, and reads as empty | `FieldKinds` (bug 170) tries one level only. Found by the tester of the second fixes (a model). Not tried | `old-nested-field-retyped` |
+| 211 | Timers that were set before their table was declared are parted from their `cancel` by a split, and run | `TimerCheck` (bugs 16 and 179) trusts today's declaration. Found by the tester of the second fixes (a model). Not tried | `declared-split-parts-timers` |
 | 56 | Behind a proxy that resends, a committed update is reported as refused | A verdict covers only the proxy's last try. The manual now forbids resending. Doubting refusals that come through a gateway was not tried | `resending-proxy-denies-commit` |
 | 69 | `verify` accepts an invented `trace` | No signature covers it. That needs a new format of proof, which was not tried | `verify-accepts-edits` |
 | 201 | A few arguments of 2 MB that decode to 60 MB each end the node of a full group | Parsing has a fixed allowance, which is reserved in no room. Not tried | `wide-arguments-end-node` |
 | 204 | A replica that copies the state over a slow link stops every update of its group, for 50 s in one run | The fix of bugs 73 and 74 refuses updates once the kept log has taken its share, with no floor. It stays, since before it the source ran out of memory. Found by the tester of the fixes to memory (a model) | `slow-copy-stops-updates` |
+| 206 | After a forced election, other groups' readers stay unready until the new history is as high as the lost one. Their answers are right | `Feed.receive` does not notice a newer term at a lower height. Found by the tester of forced elections (a model). Not tried | `forced-election-strands-reader` |
+| 212 | A handler with too many calls neither runs nor fails if each takes over 10 ms, so its queue waits for `skip` | `InboxJob` (bugs 89 and 175) fails it only once one try makes 1,001 within 10 s. Found by the tester of the second fixes (a model). Not tried | `distant-handler-never-ends` |
 | 85 | One large write on a slow link causes endless elections | Heartbeats queue behind it, and patience assumes 40 MB/s. Not tried | `slow-link-endless-elections` |
+| 213 | A burst of costly updates is let in whole. Half fail after 5 s, and the group refuses all others meanwhile | `Proposer.receive` (bug 81) admits any number for 300 ms, and sheds none that is queued. Before that fix the others were served, late. Found by the checker of the promises (a model). Not tried | `update-burst-outlasts-cause` |
 | 92 | One group's slow disks make a healthy group refuse updates | Updates that wait for it count as the leader's backlog. Not tried | `slow-group-refuses-others-updates` |
 | 165 | Long reads on the only reader make updates miss their deadline | An update's reads wait behind them on the slow lane. Found by the tester of the core (a model). Not tried | `long-reads-refuse-updates` |
 | 202 | A full group refuses a read that goes through a few megabytes of rows | The fix of bug 35 counts all that a call has decoded, also what it has let go of. Only the price of small numbers was mended | `decoded-rows-refuse-read` |
 | 96 | Honest calls of a method fail on a node where a call of it has hung in the JDK | The node bans the method. Not tried. The bug's two other scripts pass | `beside-stalled` |
+| 214 | A version that only adds a table or a constant is refused, if a shard key's constructor uses a static field of that class | The fix of bug 177 caused it: `Listing` digests whole static initializers. Found by the tester of the second fixes (a model). Not tried | `new-table-called-new-shard-key` |
 | 173 | A rollback is refused across a change, under 0.2.0, of a read that only its own service calls | The rule of bug 7. Sparing it needs a graph of calls. Found by the tester of the fixes to deployments (a model) | `upgrade-ends-rollback` |
 | 106 | A move that was undone begins again | The command polls with the request that begins a move. Not tried | `undone-move-begins-again` |
 | 109 | Replies are lost after a TLS half-close, for large relayed answers, and at SIGTERM with no majority | No lingering close; no room for relayed answers; a drain does not shorten deadlines. Not tried | `tls-half-close-loses-replies`, `relayed-answer-closes-connection`, `sigterm-drops-calls` |
@@ -39,7 +46,7 @@ Under cluster version 2, which lasts until `stillframe upgrade`, bugs 6, 10, 26,
 |--:|---|
 | 10 | A group that never ran the newer version, and is then given a shard, carries hidden fields but refuses nothing |
 | 11 | A group that a node of 0.2.0 leads ignores a deployment's fence. A message that fails between two groups' snapshots is checked by neither |
-| 16 | A timer with no owner can be parted from its `cancel` if only a later version calls that, or if it was set before its table was declared |
+| 16 | A timer with no owner can be parted from its `cancel` if only a later version calls that |
 | 18 | A read's `cx.now()` may show a leap in another group's stamps. With two groups of one replica, a new group's fast clock may stay ahead |
 | 23, 24 | A restored folder that has already run, copied over data of 0.2.0, is not noticed. Nor is a copy from before the first deployment that replaces every replica's data |
 | 44 | A read takes a token of the lost history. A handler whose run was lost runs again. A group of empty disks that is forced through the raw route is not kept apart |
@@ -53,13 +60,18 @@ Under cluster version 2, which lasts until `stillframe upgrade`, bugs 6, 10, 26,
 | 65, 95 | An update that passes an id or the time to calls of over 250 ms can get `conflict` under load |
 | 73, 74 | A change of leader can restart a copy. A rebuild after a differing digest is not paced. A checkpoint's pin is never given up |
 | 76 | With 10 or 12 long replies at once, a replica ran out of memory in one run of seven. The cause is unknown |
-| 89 | A handler with too many calls is failed only once it makes 1,001 within 10 s, so in a busy group its queue waits for `skip` |
 | 104 | `BitSet` is refused, and four rare patterns are `over_budget`. `docs/determinism.md` lists them |
 | 105 | Messages wait while only the link between two leaders is cut |
 | 106 | `messages skip` cannot free a queue that is larger than the reserve, and says so |
 | 116 | A lost resharding that cannot be repeated keeps its group apart, and only a backup leads back |
+| 116 | `deploy` and `timers cancel` were not run while every group is apart |
 | 118 | A message fails if two nodes die under it within a minute |
 | 130 | Elections under all-to-all messages over 256 shards were not tried again |
+| 171 | A jar that has run before skips the check of waiting timers, even with another type of argument |
+| 172 | A collection of collections may return with another type in a moved row, as in bug 210 |
+| 177 | `Recipes` drops repeated operands, so the keys `a+b+a` and `a+b+b` may look alike |
+| 181 | A half-deployed shard that is then moved may leave its `PossibleHome` naming the wrong group |
+| 207 | A copy under another key of the same map, or elsewhere in the same list, may still hide the loss of a hidden field |
 
 ## Suspected, or excused by the manual, and not yet tried
 
