@@ -13,8 +13,7 @@ The fix of bug 174 counted hidden values for each row, so the copy balanced the 
 
 ## Fix
 
-`HiddenValues` counts them for each field of the row, at any depth. It does not tell one key of a map from another, nor one
-item of a list from another.
+`HiddenValues` counts them for each field of the row, at any depth. Bug 215 adds the keys of maps.
 
 ## Test
 

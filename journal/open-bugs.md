@@ -10,6 +10,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 40 | The disk of a group's only replica serves alone after the group has grown, if no peer can reach it | Its files are those of an ordinary restart of a group of one. It is fixed with a peer up | `old-disk-no-peer` |
 | 6 | A `put` in the wrong shard is acknowledged, in a table that declares nothing and is scanned or read by other keys | Nothing says whose its rows are. It is refused for declared tables, and for those that are only read by key | `scanned-table-misplaces-rows` |
 | 10 | After a rollback, a row that is deleted and made again in a later update loses the newer version's fields | They go with the delete. Refusing every such delete would stop outboxes and carts during a rollback | `remade-row-drops-field` |
+| 217 | After a rollback, a list that is stored with changed items and copies of the old ones gives the changed items no hidden fields | It cannot be told from adding items. Found by the tester of the last fixes (a model), in one run | `kept-field-lost-beside-list-copy` |
 | 209 | A keyed retry runs twice, after a deployment changes the constructor of a record that the shard key is taken from | `Listing` (bug 177) leaves out the constructors of an argument's components. Found by the tester of the second fixes (a model). Not tried | `retry-after-component-shard-key` |
 | 210 | A collection of collections that was removed under 0.2.0 returns with another type, and reads as empty | `FieldKinds` (bug 170) tries one level only. Found by the tester of the second fixes (a model). Not tried | `old-nested-field-retyped` |
 | 211 | Timers that were set before their table was declared are parted from their `cancel` by a split, and run | `TimerCheck` (bugs 16 and 179) trusts today's declaration. Found by the tester of the second fixes (a model). Not tried | `declared-split-parts-timers` |
@@ -26,6 +27,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 202 | A full group refuses a read that goes through a few megabytes of rows | The fix of bug 35 counts all that a call has decoded, also what it has let go of. Only the price of small numbers was mended | `decoded-rows-refuse-read` |
 | 96 | Honest calls of a method fail on a node where a call of it has hung in the JDK | The node bans the method. Not tried. The bug's two other scripts pass | `beside-stalled` |
 | 214 | A version that only adds a table or a constant is refused, if a shard key's constructor uses a static field of that class | The fix of bug 177 caused it: `Listing` digests whole static initializers. Found by the tester of the second fixes (a model). Not tried | `new-table-called-new-shard-key` |
+| 216 | After a rollback, an update that moves a record with hidden fields is refused if it also overwrites a record of that type that has none | `UnknownFields.restore` takes such a row for no place. The fixes of bugs 174, 207 and 215 expose it. Found by the tester of the last fixes (a model). Not tried | `move-refused-beside-plain-row` |
 | 173 | A rollback is refused across a change, under 0.2.0, of a read that only its own service calls | The rule of bug 7. Sparing it needs a graph of calls. Found by the tester of the fixes to deployments (a model) | `upgrade-ends-rollback` |
 | 106 | A move that was undone begins again | The command polls with the request that begins a move. Not tried | `undone-move-begins-again` |
 | 109 | Replies are lost after a TLS half-close, for large relayed answers, and at SIGTERM with no majority | No lingering close; no room for relayed answers; a drain does not shorten deadlines. Not tried | `tls-half-close-loses-replies`, `relayed-answer-closes-connection`, `sigterm-drops-calls` |
@@ -71,7 +73,7 @@ Under cluster version 2, which lasts until `stillframe upgrade`, bugs 6, 10, 26,
 | 172 | A collection of collections may return with another type in a moved row, as in bug 210 |
 | 177 | `Recipes` drops repeated operands, so the keys `a+b+a` and `a+b+b` may look alike |
 | 181 | A half-deployed shard that is then moved may leave its `PossibleHome` naming the wrong group |
-| 207 | A copy under another key of the same map, or elsewhere in the same list, may still hide the loss of a hidden field |
+| 208 | A rollback from the fields `m, b` to `a, m` is taken, though `a` became `m` and then `b`. It misreads only if `m` is no longer written |
 
 ## Suspected, or excused by the manual, and not yet tried
 

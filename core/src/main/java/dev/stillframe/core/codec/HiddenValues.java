@@ -13,13 +13,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The account of the values that one run finds in unknown fields, and of those that it leaves. Nothing in a new record
  * says which old one it stands for. So a value is in doubt if it is gone, and the run has made any record of its type. A copy
- * elsewhere may be only a history. So it is in doubt too if it has left its field, and such a record has taken no other's place.
+ * elsewhere may be only a history. So it is in doubt too if it has left its place, and such a record has taken no other's place.
  */
 public final class HiddenValues {
     private record Value(Class<?> record, int tag, ByteBuffer bytes) {}
 
-    /** @param route the tags of the fields that lead from the row to the value's record */
-    private record Located(Value value, String route) {}
+    /** @param place where in its row the value's record is. A list's items share one */
+    private record Located(Value value, int place) {}
+
+    /** From a place to one inside it, by a field's tag or a map's key. */
+    private record Step(int from, Object by) {}
+
+    /** Numbers the places from 1. The whole row is 0. */
+    private final Map<Step, Integer> places = new HashMap<>();
 
     /** How many more copies the run has taken out of rows than it has stored or sent. */
     private final Map<Value, Integer> taken = new HashMap<>();
@@ -27,7 +33,7 @@ public final class HiddenValues {
     private final Set<Value> received = new HashSet<>();
     private final Set<Value> left = new HashSet<>();
 
-    /** Those that are no longer in the field of a row, or in the message, where they were. */
+    /** Those that are no longer at the place in a row, or in the message, where they were. */
     private final Set<Value> displaced = new HashSet<>();
 
     private final Set<Class<?>> made = new HashSet<>();
@@ -86,23 +92,31 @@ public final class HiddenValues {
                 .collect(Collectors.toSet());
     }
 
-    private static void forEach(Codec codec, byte @Nullable [] bytes, Consumer<Value> action) {
+    private void forEach(Codec codec, byte @Nullable [] bytes, Consumer<Value> action) {
         locate(codec, bytes, found -> action.accept(found.value()));
     }
 
-    private static void locate(Codec codec, byte @Nullable [] bytes, Consumer<Located> action) {
+    private void locate(Codec codec, byte @Nullable [] bytes, Consumer<Located> action) {
         StoredValue whole = bytes == null ? null : UnknownFields.withUnknown(codec, bytes);
         if (whole != null) {
-            locate(whole, "", action);
+            locate(whole, 0, action);
         }
     }
 
-    private static void locate(StoredValue stored, String route, Consumer<Located> action) {
+    private void locate(StoredValue stored, int place, Consumer<Located> action) {
         RecordCodec record = stored.record;
         if (record != null) {
             stored.unknown.forEach((tag, field) -> action.accept(
-                    new Located(new Value(record.type, tag, ByteBuffer.wrap(field.toBytes(true))), route)));
+                    new Located(new Value(record.type, tag, ByteBuffer.wrap(field.toBytes(true))), place)));
+            stored.parts.forEach((tag, part) -> locate(part, inside(place, tag), action));
+        } else if (stored.isMap) {
+            stored.entries().forEach((key, part) -> locate(part, inside(place, key), action));
+        } else {
+            stored.parts.values().forEach(part -> locate(part, place, action));
         }
-        stored.parts.forEach((label, part) -> locate(part, record == null ? route : route + "." + label, action));
+    }
+
+    private int inside(int place, Object by) {
+        return places.computeIfAbsent(new Step(place, by), _ -> places.size() + 1);
     }
 }

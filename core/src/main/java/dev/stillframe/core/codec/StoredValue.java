@@ -4,7 +4,9 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -16,6 +18,8 @@ final class StoredValue {
     /** The record that it is, if it is one. */
     @Nullable
     RecordCodec record;
+
+    boolean isMap;
 
     /** A record's fields by their tags, or else a container's contents by their places. */
     final SortedMap<Integer, StoredValue> parts = new TreeMap<>();
@@ -70,6 +74,14 @@ final class StoredValue {
         return keys;
     }
 
+    /** A map's values, by their keys' bytes. */
+    Map<ByteBuffer, StoredValue> entries() {
+        Map<ByteBuffer, StoredValue> entries = new HashMap<>();
+        List<ByteBuffer> keys = keys();
+        parts.values().forEach(values -> values.parts.forEach((place, value) -> entries.put(keys.get(place), value)));
+        return entries;
+    }
+
     byte[] toBytes(boolean withUnknown) {
         if (head == null) {
             return new byte[1];
@@ -99,6 +111,7 @@ final class StoredValue {
         int start = in.position();
         RecordCodec record = length == 0 && !(codec instanceof RecordCodec) ? null : enter(codec, in, length);
         value.record = record;
+        value.isMap = codec instanceof MapCodec;
         value.head = new Decoder(in.buffer(), start, length).raw(in.position() - start);
         while (in.position() < start + length) {
             int label = record == null ? value.parts.size() : readTag(in);

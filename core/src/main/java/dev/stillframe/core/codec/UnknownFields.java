@@ -159,9 +159,7 @@ public final class UnknownFields {
     }
 
     private static Map<Integer, StoredValue> byKey(StoredValue before, StoredValue after) {
-        Map<ByteBuffer, StoredValue> old = new HashMap<>();
-        List<ByteBuffer> oldKeys = before.keys();
-        valuesOf(before).forEach((place, value) -> old.put(oldKeys.get(place), value));
+        Map<ByteBuffer, StoredValue> old = before.entries();
         Map<Integer, StoredValue> sources = new HashMap<>();
         List<ByteBuffer> keys = after.keys();
         valuesOf(after).keySet().forEach(place -> sources.computeIfAbsent(place, _ -> old.get(keys.get(place))));

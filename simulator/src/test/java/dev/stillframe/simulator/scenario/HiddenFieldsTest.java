@@ -24,12 +24,15 @@ class HiddenFieldsTest {
                 static final Table<Integer, Lines> LISTS = Table.of("lists", Integer.class, Lines.class);
                 record Cart(List<Line> lines, List<Line> undo) {}
                 static final Table<Integer, Cart> CARTS = Table.of("carts", Integer.class, Cart.class);
+                record Named(Map<String, List<Line>> lists) {}
+                static final Table<Integer, Named> NAMED = Table.of("named", Integer.class, Named.class);
                 static Line line(int number, String sku, String size, int prepaid) { return new Line(number, sku, size /*2 , prepaid 2*/); }
                 @Exposed public static void fill(Update cx) {
                     List<Line> all = List.of(line(1, "shirt", "M", 10), line(2, "shirt", "L", 500), line(2, "hat", "L", 30));
                     cx.put(LISTS, 1, new Lines(all));
                     cx.put(LISTS, 2, new Lines(List.of(line(1, "tv", "", 900), line(2, "lamp", "", 40))));
                     cx.put(LINES, 1, line(7, "pen", "", 2));
+                    cx.put(NAMED, 1, new Named(Map.of("live", List.of(line(1, "urn", "", 700)))));
                     cx.put(CARTS, 1, new Cart(List.of(line(1, "keg", "", 600)), List.of()));
                     cx.put(ITEMS, 1, line(8, "ink", "", 3));
                     cx.put(BOARDS, 1, new Board(List.of(List.of(all.get(0)), List.of(all.get(1)))));
@@ -56,6 +59,8 @@ class HiddenFieldsTest {
                             cx.put(LINES, 2, line(8, "pen", "", 0));
                         }
                         case "undo" -> cx.put(CARTS, 1, new Cart(List.of(line(2, "keg", "", 0)), cx.get(CARTS, 1).orElseThrow().lines()));
+                        case "keep" -> cx.put(NAMED, 1, new Named(Map.of(
+                                "live", List.of(line(2, "urn", "", 0)), "undo", cx.get(NAMED, 1).orElseThrow().lists().get("live"))));
                         case "sell" -> cx.put(ITEMS, 1, new Sold("ink" /*2 , 0 2*/));
                         case "send" -> { cx.send(Shop::remake, cx.get(LINES, 1).orElseThrow()); cx.delete(LINES, 1); }
                         default -> cx.put(BOARDS, 1, new Board(List.of(
@@ -82,7 +87,8 @@ class HiddenFieldsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"renumber", "move", "archive", "rename", "sell", "history", "tell", "rekey", "undo"})
+    @ValueSource(
+            strings = {"renumber", "move", "archive", "rename", "sell", "history", "tell", "rekey", "undo", "keep"})
     void aRecordThatMayBeAnOldOneRemadeIsRefused(String what) {
         Stage.Reply reply = stage.update(0, "shop.run", "'" + what + "'");
 
