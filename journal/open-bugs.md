@@ -74,6 +74,7 @@ Under cluster version 2, which lasts until `stillframe upgrade`, bugs 6, 10, 26,
 | 177 | `Recipes` drops repeated operands, so the keys `a+b+a` and `a+b+b` may look alike |
 | 181 | A half-deployed shard that is then moved may leave its `PossibleHome` naming the wrong group |
 | 208 | A rollback from the fields `m, b` to `a, m` is taken, though `a` became `m` and then `b`. It misreads only if `m` is no longer written |
+| 218 | A row with two spare releases holds them until another is awaited. Two large lone ones can unload each other |
 
 ## Suspected, or excused by the manual, and not yet tried
 

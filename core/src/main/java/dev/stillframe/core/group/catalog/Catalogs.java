@@ -99,8 +99,10 @@ public final class Catalogs {
         Catalog catalog = ifLoaded(row);
         if (catalog == null) {
             Deployment deployment = Deployment.of(row);
-            // A lone release displaces nothing that it needs, and to hold it would keep it after its last use.
-            awaited = deployment.releases().size() > 1 ? deployment.releases() : List.of();
+            // A lone spare release displaces nothing that it needs, and to hold it would keep it after its last use.
+            Set<Release> spare = new HashSet<>(deployment.releases());
+            spare.removeAll(running());
+            awaited = spare.size() > 1 ? deployment.releases() : List.of();
             List<Placement> placements = loadedOf(deployment);
             if (placements.size() < deployment.releases().size()) {
                 return null;

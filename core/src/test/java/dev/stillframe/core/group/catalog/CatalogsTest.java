@@ -1,0 +1,73 @@
+package dev.stillframe.core.group.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.checkpoint.ManualHost;
+import dev.stillframe.core.runtime.host.MemoryDisk;
+import dev.stillframe.core.runtime.node.Node;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Each release here is larger than the room for spare ones. */
+class CatalogsTest {
+    private final Map<ByteBuffer, byte[]> rows = new HashMap<>();
+    private final Catalogs catalogs = new Catalogs(
+            Node.of(
+                    new Settings(new Topology(1, 1), 0, Limits.DEFAULTS, new byte[32], new byte[32], 64 << 20),
+                    new ManualHost(new MemoryDisk(), 1) {
+                        @Override
+                        public <T> void submit(Job<T> job, Consumer<T> done) {
+                            try {
+                                done.accept(job.run());
+                            } catch (Exception e) {
+                                throw new IllegalStateException(e);
+                            }
+                        }
+                    }),
+            key -> rows.get(ByteBuffer.wrap(key)));
+
+    @Test
+    void anOldReleaseIsNotHeldBecauseAnotherApplicationRuns() {
+        Release other = install("other", 0);
+        rows.put(ByteBuffer.wrap(Deployment.key()), row(other, install("large", 2)));
+        catalogs.current();
+
+        catalogs.of(row(other, install("large", 1)));
+        catalogs.placement(install("large", 3));
+
+        assertThat(catalogs.loadedCount()).as("two that run, and one spare").isEqualTo(3);
+    }
+
+    @Test
+    void twoOldReleasesOfOneRowDoNotDisplaceEachOther() {
+        rows.put(ByteBuffer.wrap(Deployment.key()), row(install("other", 2), install("large", 2)));
+        byte[] old = row(install("other", 1), install("large", 1));
+
+        catalogs.of(old);
+
+        assertThat(catalogs.of(old)).isNotNull();
+    }
+
+    private static byte[] row(Release first, Release second) {
+        return Deployment.of(null).with(first).with(second).toBytes();
+    }
+
+    private Release install(String name, int version) {
+        byte[] jar = TestJars.compile("""
+                @Application(name = "%s", services = Large.class) @Service(name = "%1$s") class Large {
+                    static final String TEXT = "x".repeat(5_000_000 + %d);
+                    @Exposed public static int length(Read cx) { return TEXT.length(); }
+                }
+                """.formatted(name, version));
+        var release = new Release(name, Release.versionOf(jar), 1);
+        rows.put(ByteBuffer.wrap(Jars.key(release)), jar);
+        return release;
+    }
+}
