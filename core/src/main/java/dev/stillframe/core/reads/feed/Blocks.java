@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stretch of the sender's group's certified blocks.
  *
- * @param base the height before them, if the sender cannot go on from the subscriber's own
+ * @param base the height before them, if the sender cannot go on from the subscriber's own, or is below it
  */
 public record Blocks(@Nullable Header base, List<Block> blocks) implements LinkMessage {
     /** A block's header, and the changes that it covers. */

@@ -132,7 +132,12 @@ final class Feed {
     void receive(int from, Blocks message) {
         long before = height();
         Header base = message.base();
-        if (base != null && base.height() > before && (received == null || isStuck())) {
+        if (base != null && base.height() <= before && base.stamp() > stamp()) {
+            // Stamps rise with height, so the group has lost what was received here.
+            before = Subscribe.NO_HEIGHT;
+            startAt(base);
+            sources.tell(new Subscribe(Subscribe.Kind.START, height()));
+        } else if (base != null && base.height() > before && (received == null || isStuck())) {
             startAt(base);
         }
         long last = base == null ? Subscribe.NO_HEIGHT : base.height();

@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.feed;
 
+import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Ledger;
@@ -69,6 +70,7 @@ public final class FeedServer {
         }
         if (known == null || message.kind() == Subscribe.Kind.START) {
             subscription.sentHeight = message.height();
+            showIfLower(from, message.height());
         }
         horizon.beEager();
         subscription.until = node.now() + LEASE_MICROS;
@@ -78,6 +80,14 @@ public final class FeedServer {
                 height <= Math.min(subscription.sentHeight, ledger.certified().height());
                 height++) {
             subscription.unappliedBytes += blockAt(height).bytes();
+        }
+    }
+
+    /** After a leap of terms, a subscriber that is ahead may hold a lost history. It can tell from the stamp. */
+    private void showIfLower(int subscriber, long height) {
+        Header newest = ledger.certified().header();
+        if (newest.height() < height && newest.term() >= Raft.TERMS_IN_ERA && serving.getAsBoolean()) {
+            node.send(subscriber, new Blocks(newest, List.of()));
         }
     }
 
