@@ -50,7 +50,7 @@ class LongHandlersTest {
     }
 
     @Test
-    void oneThatFitsOnAnIdleClusterWaitsWhileEveryBlockIsALittleSlow() {
+    void oneThatFitsOnAnIdleClusterRunsThoughEveryBlockIsALittleSlow() {
         stage.update(0, "orders.place", 150).result();
         for (int stall = 0; stall < 900; stall++) {
             stage.cluster.group(0).forEach(Machine::pause);
@@ -58,9 +58,8 @@ class LongHandlersTest {
             stage.cluster.group(0).forEach(Machine::resume);
             stage.runFor(5);
         }
-        assertThat(stage.read(0, "orders.heard", "{}").outcome()).isEqualTo("[]");
 
-        stage.awaitOutcome(0, "orders.heard", "{}", "['done']");
+        assertThat(stage.read(0, "orders.heard", "{}").outcome()).isEqualTo("['done']");
     }
 
     @Test

@@ -56,6 +56,10 @@ public final class Budget {
         bytes += moreBytes;
     }
 
+    public boolean covers(Budget spent) {
+        return subReads >= spent.subReads && steps >= spent.steps && bytes >= spent.bytes;
+    }
+
     public Allowance allowance() {
         return new Allowance(steps, bytes);
     }

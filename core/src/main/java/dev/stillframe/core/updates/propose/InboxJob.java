@@ -61,6 +61,7 @@ final class InboxJob implements Job {
     private @Nullable Trial trial;
     private long triedSequence;
     private boolean needsLonger;
+    private Rounds.@Nullable Path path;
     private @Nullable String cause;
     private @Nullable ShrinkSearch search;
     private long retryAt;
@@ -152,7 +153,7 @@ final class InboxJob implements Job {
 
     @Override
     public long heldBytes() {
-        return trial == null ? 0 : trial.heldBytes();
+        return (path == null ? 0 : path.bytes()) + (trial == null ? 0 : trial.heldBytes());
     }
 
     /** It is over when the next message has never arrived. The sender repeats whatever came after a gap. */
@@ -191,6 +192,7 @@ final class InboxJob implements Job {
             }
             queued.remove(next);
             handledAt = cut.stamp();
+            path = null;
             trial = null;
             cause = null;
             search = null;
@@ -221,11 +223,16 @@ final class InboxJob implements Job {
     private boolean handle(Cut cut, Message message) {
         if (triedSequence != message.sequence()) {
             needsLonger = false;
+            path = null;
         }
         // A block that is discarded can make an earlier message the next again, and a trial is of one message only.
         if (trial == null || triedSequence != message.sequence()) {
             trial = trialOf(
-                    leading, message, (needsLonger ? 2 : 1) * node.limits().micros(Limit.MAX_DEADLINE_MS));
+                            leading,
+                            message,
+                            (needsLonger ? 2 : 1) * node.limits().micros(Limit.MAX_DEADLINE_MS))
+                    .retracing(path);
+            path = null;
             triedSequence = message.sequence();
         }
         try {
@@ -243,6 +250,7 @@ final class InboxJob implements Job {
         } catch (Refusal e) {
             // One that has come this far may have too many rounds, which only a longer trial can show.
             needsLonger = trial.rounds() > mostRounds() / 4;
+            path = trial.pathAfter(e.failure());
             return refused(cut, message, e.failure());
         }
     }

@@ -30,6 +30,7 @@ import dev.stillframe.core.updates.block.Task;
 import dev.stillframe.core.updates.block.Transaction;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -66,6 +67,10 @@ final class Trial implements Answers {
         final OwnReadings ownReadings = new OwnReadings();
         final Map<Question, Conclusion> answers = new HashMap<>();
         final Set<Question> outstanding = new HashSet<>();
+        final Rounds rounds;
+
+        /** Answers that no run has asked for yet, and which so count toward none of its limits. */
+        final Map<Question, Conclusion> guessed = new HashMap<>();
 
         /** Those of the outstanding reads that have been started, which only the replica's thread may look into. */
         final Map<Question, Inquiries.Asked> started = new HashMap<>();
@@ -77,7 +82,6 @@ final class Trial implements Answers {
         /** The group's count of ids when it last asked. */
         long ids;
 
-        int rounds;
         long answerBytes;
         long heldBytes;
 
@@ -92,7 +96,8 @@ final class Trial implements Answers {
         @Nullable
         Failure refusal;
 
-        Try(long frame, long timeMicros, Budget budget, Catalog catalog) {
+        Try(long frame, long timeMicros, Budget budget, Catalog catalog, Rounds rounds) {
+            this.rounds = rounds;
             this.catalog = catalog;
             this.timeMicros = timeMicros;
             this.frame = frame;
@@ -119,6 +124,7 @@ final class Trial implements Answers {
     /** What its lost tries rested on. A new try may come to those rows only after its calls. */
     private Premises lost = Premises.NONE;
 
+    private Rounds.@Nullable Path earlier;
     private long earliestMicros;
     /** Once it has lost a try, it claims what it read, so that a hot key cannot starve it. */
     private boolean claiming;
@@ -153,11 +159,25 @@ final class Trial implements Answers {
 
     /** How many rounds of calls its try has started, each after the answers to the last. */
     int rounds() {
-        return current == null ? 0 : current.rounds;
+        return current == null ? 0 : current.rounds.count();
+    }
+
+    /** Has its tries guess the calls of one that ran out of time. */
+    Trial retracing(Rounds.@Nullable Path path) {
+        earlier = path;
+        return this;
+    }
+
+    /** The calls that another trial of this update should guess, after this refusal. */
+    Rounds.@Nullable Path pathAfter(Failure refusal) {
+        boolean timedOut = refusal.code() == Code.DEADLINE || node.now() >= deadlineAt;
+        return timedOut && current != null ? current.rounds.path() : null;
     }
 
     long heldBytes() {
-        return bytesOf(lost.reads().size()) + (current == null ? 0 : current.heldBytes);
+        return bytesOf(lost.reads().size())
+                + (earlier == null ? 0 : earlier.bytes())
+                + (current == null ? 0 : current.heldBytes);
     }
 
     long frame() {
@@ -182,6 +202,7 @@ final class Trial implements Answers {
             restart(cut, cut.stamp());
         }
         if (current != null && wasOutrunByTheClock(current, cut)) {
+            earlier = current.rounds.path();
             begin(cut, cut.stamp());
         }
         if (current != null && current.refusal != null) {
@@ -238,12 +259,33 @@ final class Trial implements Answers {
     @Override
     public @Nullable Result to(Question question) {
         Conclusion known = current == null ? null : current.answers.get(question);
+        if (known == null && current != null && !current.guessed.isEmpty()) {
+            known = takeGuess(current, question);
+        }
         if (known == null) {
             missing.add(question);
             return null;
         }
         used.add(known);
         return known.result();
+    }
+
+    /** Charges a guessed call to the try. One that does not fit is made again, and refused as any other. */
+    private @Nullable Conclusion takeGuess(Try attempt, Question question) {
+        Conclusion guess = attempt.guessed.remove(question);
+        if (guess == null) {
+            return null;
+        }
+        Budget spent = guess.spent();
+        long answerBytes = attempt.answerBytes + guess.result().size();
+        if (!attempt.budget.covers(spent) || answerBytes > mostAnswerBytes()) {
+            return null;
+        }
+        attempt.budget.add(-spent.subReads(), -spent.steps(), -spent.bytes());
+        attempt.answerBytes = answerBytes;
+        attempt.answers.put(question, guess);
+        attempt.rounds.repeat(question);
+        return guess;
     }
 
     /** A timer from a group whose time is a little ahead waits, or this shard's next update would be told an earlier time. */
@@ -434,16 +476,23 @@ final class Trial implements Answers {
 
     private Try begin(Cut cut, long frame) {
         Catalog catalog = cut.run().catalog();
-        current = new Try(frame, cut.timeAt(frame), Budget.of(node.limits()), catalog);
+        current = new Try(frame, cut.timeAt(frame), Budget.of(node.limits()), catalog, new Rounds(catalog, earlier));
         cut.wantSeal(frame);
         return current;
     }
 
     private void askMissing(Cut cut, Try attempt, Task task) {
         attempt.ids = cut.run().ids();
-        attempt.rounds++;
+        Collection<Question> guesses = attempt.rounds.guesses();
+        attempt.rounds.start(missing);
         hold(cut, attempt, task);
-        missing.forEach(question -> ask(cut, attempt, task, question));
+        missing.forEach(question -> ask(cut, attempt, task, question, attempt.budget));
+        if (!guesses.isEmpty()) {
+            Budget ofGuesses = Budget.of(node.limits());
+            guesses.stream()
+                    .filter(question -> !missing.contains(question))
+                    .forEach(question -> ask(cut, attempt, task, question, ofGuesses));
+        }
     }
 
     /** Seeks room for what it keeps while it waits. The number of jobs bounds the first few kilobytes well enough. */
@@ -474,18 +523,20 @@ final class Trial implements Answers {
         return (long) Range.ROW_OVERHEAD_BYTES * rangesOrQuestions;
     }
 
-    private void ask(Cut cut, Try attempt, Task task, Question question) {
+    /** A question with any budget but the try's own is a guess. */
+    private void ask(Cut cut, Try attempt, Task task, Question question, Budget budget) {
         Shard shard = task.invocation().shard();
         ServiceMethod method = task.invocation().method();
         Trail trail = new Trail(
                 shard.asCaller(),
                 List.of(new Question(shard.name(), method.name(), new byte[0])),
                 method.readsOwnService() ? null : shard.name());
-        Terms terms = new Terms(attempt.frame, deadlineAt, trail, attempt.budget);
+        Terms terms = new Terms(attempt.frame, deadlineAt, trail, budget);
         // A reader of release 0.2.0 would not say what the calls read in this shard.
         boolean mustRunHere = method.readsOwnService() && cut.run().regime().version() < Version.THIRD;
         attempt.outstanding.add(question);
-        Consumer<Conclusion> done = conclusion -> arrived(attempt, task, question, conclusion);
+        Consumer<Conclusion> done =
+                conclusion -> arrived(attempt, task, question, conclusion, budget != attempt.budget);
         cut.afterRun(() -> {
             if (attempt.refusal == null) {
                 attempt.started.put(
@@ -503,7 +554,7 @@ final class Trial implements Answers {
     }
 
     /** On the replica's thread. A cut may keep the jobs for long, and the lanes go on answering meanwhile. */
-    private void arrived(Try attempt, Task task, Question question, Conclusion conclusion) {
+    private void arrived(Try attempt, Task task, Question question, Conclusion conclusion, boolean guess) {
         long bytes = HeapBytes.of(conclusion.result().size());
         if (conclusion.refusal() == null && !leading.backlog().mayArrive(attempt.arrivingBytes, bytes)) {
             leading.turnstile().pass(() -> attempt.refusal = noRoomForAnswers(task));
@@ -514,7 +565,7 @@ final class Trial implements Answers {
         leading.turnstile().pass(() -> {
             attempt.arrivingBytes -= bytes;
             leading.backlog().addArriving(-bytes);
-            answered(attempt, task, question, conclusion);
+            answered(attempt, task, question, conclusion, guess);
         });
     }
 
@@ -522,11 +573,11 @@ final class Trial implements Answers {
         return new Failure(Code.OVERLOADED, "the leader has no room for the answers that " + pathOf(task) + " read");
     }
 
-    private void answered(Try attempt, Task task, Question question, Conclusion conclusion) {
+    private void answered(Try attempt, Task task, Question question, Conclusion conclusion, boolean guess) {
         attempt.outstanding.remove(question);
         attempt.started.remove(question);
         if (conclusion.refusal() != null) {
-            attempt.refusal = conclusion.refusal();
+            attempt.refusal = guess ? attempt.refusal : conclusion.refusal();
             return;
         }
         if (!conclusion.readings().isEmpty()) {
@@ -534,15 +585,15 @@ final class Trial implements Answers {
             attempt.calledReads = attempt.ownReadings.rangesIn(task.invocation().shard());
         }
         long bytes = conclusion.result().size();
-        if (attempt.answerBytes + bytes > mostAnswerBytes()) {
+        if (!guess && attempt.answerBytes + bytes > mostAnswerBytes()) {
             attempt.refusal = tooManyAnswers(task);
         } else if (!leading.backlog().hasRoom(attempt.heldBytes, bytes)) {
             attempt.refusal = noRoomForAnswers(task);
         } else {
-            attempt.answerBytes += bytes;
+            attempt.answerBytes += guess ? 0 : bytes;
             attempt.heldBytes += HeapBytes.of(bytes);
             leading.backlog().add(HeapBytes.of(bytes));
-            attempt.answers.put(question, conclusion.with(List.of()));
+            (guess ? attempt.guessed : attempt.answers).put(question, conclusion.with(List.of()));
         }
     }
 
