@@ -1,6 +1,7 @@
 # Bug 106: `messages skip` reported success and freed nothing
 
-Found by the tester of the operator's tools (a model). The bug's other half, an undone move that began again, is recorded apart.
+Found by the tester of the operator's tools (a model). The bug's other half, an undone move that began again, is
+[recorded apart](bug-106-undone-move-begins-again.md).
 
 ## How it showed
 

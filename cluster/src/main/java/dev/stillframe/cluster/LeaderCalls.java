@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Repeats a command that groups carry out themselves, through failovers, until its reply says that it is over. */
@@ -31,6 +32,11 @@ final class LeaderCalls {
 
     /** Returns the last reply. One with a {@code group} says whom to ask next. */
     JsonNode follow(String what, int group, String path, String body, Describer describer) {
+        return follow(what, group, () -> path, body, describer);
+    }
+
+    /** The same, for a request that depends on the replies so far. */
+    JsonNode follow(String what, int group, Supplier<String> path, String body, Describer describer) {
         int asked = group;
         int node = admin.anyReady(config.members()).node();
         long changedAt = System.nanoTime();
@@ -39,7 +45,7 @@ final class LeaderCalls {
         String last = "";
         while (System.nanoTime() - changedAt < PATIENCE.toNanos()) {
             try {
-                JsonNode reply = admin.tellLeader(node, asked, path, body);
+                JsonNode reply = admin.tellLeader(node, asked, path.get(), body);
                 String now = describer.describe(reply);
                 if (now == null) {
                     return reply;

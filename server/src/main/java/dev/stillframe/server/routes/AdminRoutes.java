@@ -135,7 +135,9 @@ public final class AdminRoutes {
 
     private Route move(HttpRequest head) {
         int to = (int) parameter(head, "to", 0, Topology.MOST_GROUPS - 1);
-        return toLeader(head, shard -> new Command.MoveShard(shard, to));
+        boolean follows = parameter(head, "follow", 0, 1, 0) == 1;
+        Route route = toLeader(head, shard -> new Command.MoveShard(shard, to, follows));
+        return follows ? ofThirdVersion(route) : route;
     }
 
     private Route reshard(HttpRequest head) {

@@ -20,6 +20,7 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,11 +88,13 @@ public final class Mover {
     }
 
     /**
-     * Begins a move, or says how far it has come. Asking again is harmless, and is how an operator follows it.
+     * Begins a move, or says how far it has come. Whoever has seen it begin only follows it, or would begin it again
+     * once it has been undone.
      *
      * @param stamp that of the block whose state is given
      */
-    public MoveProgress request(WritableRows state, Catalog catalog, long stamp, String name, int to) throws Refusal {
+    public MoveProgress request(WritableRows state, Catalog catalog, long stamp, String name, int to, boolean follows)
+            throws Refusal {
         Shard shard = shardOf(catalog, name);
         if (!node.topology().hasGroup(to)) {
             throw new Refusal(Code.BAD_REQUEST, "there is no group " + Topology.groupName(to));
@@ -105,8 +108,13 @@ public final class Mover {
             return new MoveProgress(MoveProgress.Stage.HANDING_OVER, home, 0, 0);
         }
         if (to == home) {
-            Stream.ofNullable(move).forEach(unwanted -> unwanted.forget(state));
+            if (move != null && !follows) {
+                move.forget(state);
+            }
             return new MoveProgress(MoveProgress.Stage.DONE, home, 0, 0);
+        }
+        if (move == null && follows) {
+            throw staysHere(name, Objects.requireNonNullElse(departures.whyGivenUp(name), "the move was undone"));
         }
         if (move == null && Move.mustWait(state, stamp)) {
             return new MoveProgress(MoveProgress.Stage.WAITING, home, 0, 0);
@@ -172,9 +180,7 @@ public final class Mover {
                 ? Topology.groupName(to) + " is being removed"
                 : departures.whyGivenUp(shard.name());
         if (reason != null) {
-            throw new Refusal(
-                    Code.BAD_REQUEST,
-                    shard.name() + " stays in " + Topology.groupName(node.group()) + ", since " + reason);
+            throw staysHere(shard.name(), reason);
         }
         for (Leftovers.Table table : Leftovers.of(state).tables()) {
             if (table.service().equals(shard.service().name())) {
@@ -195,6 +201,11 @@ public final class Mover {
                 Bookmark.start(stamp));
         move.store(state);
         return move;
+    }
+
+    private Refusal staysHere(String shard, String reason) {
+        return new Refusal(
+                Code.BAD_REQUEST, shard + " stays in " + Topology.groupName(node.group()) + ", since " + reason);
     }
 
     /** Acts at once on each row that has changed, since a paused shard waits for every step. */

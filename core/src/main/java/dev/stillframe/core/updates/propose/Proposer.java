@@ -259,7 +259,13 @@ public final class Proposer {
             case Command.MoveShard move ->
                 new RequestJob(
                         ticket,
-                        cut -> mover.request(cut.writes(), cut.run().catalog(), cut.stamp(), move.shard(), move.group())
+                        cut -> mover.request(
+                                        cut.writes(),
+                                        cut.run().catalog(),
+                                        cut.stamp(),
+                                        move.shard(),
+                                        move.group(),
+                                        move.follows())
                                 .toAnswer());
             case Command.ProposeEpoch next ->
                 new RequestJob(

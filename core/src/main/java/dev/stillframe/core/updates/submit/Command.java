@@ -61,8 +61,16 @@ public sealed interface Command {
     /** An operator's request about waiting and failed messages. */
     record Messages(Triage triage) implements Command {}
 
-    /** Begins to move a shard to a group, or asks how far that has come. */
-    record MoveShard(String shard, int group) implements Command {}
+    /**
+     * Begins to move a shard to a group, or asks how far that has come.
+     *
+     * @param follows whether it only asks, and neither begins nor undoes anything. From cluster version 3 on
+     */
+    record MoveShard(String shard, int group, boolean follows) implements Command {
+        public MoveShard(String shard, int group) {
+            this(shard, group, false);
+        }
+    }
 
     /** Readies a group to be removed by the change that follows an epoch, or asks how far that has come. */
     record RetireGroup(long epoch) implements Command {
@@ -85,13 +93,14 @@ public sealed interface Command {
     record ReshardService(String service, int shards) implements Command {}
 
     static Command read(Decoder in) {
-        return switch (in.below(20)) {
+        return switch (in.below(21)) {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
             case 1 -> new Barrier();
             case 2 -> new Install(Release.read(in), in.bytes());
             case 3 -> new Activate(Release.read(in));
             case 5 -> new Messages(Triage.read(in));
             case 6 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE));
+            case 20 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE), true);
             case 7 -> new RetireGroup();
             case 11 -> new RetireGroup(in.i64());
             case 12 -> new ProposeEpoch(in.i64(), in.string());
@@ -142,7 +151,8 @@ public sealed interface Command {
             }
             case Withdraw withdraw -> withdraw.release().write(out.u8(10));
             case Messages messages -> messages.triage().write(out.u8(5));
-            case MoveShard move -> out.u8(6).string(move.shard()).varint(move.group());
+            case MoveShard move ->
+                out.u8(move.follows() ? 20 : 6).string(move.shard()).varint(move.group());
             case RetireGroup retire when retire.epoch() == Retirement.ANY_EPOCH -> out.u8(7);
             case RetireGroup retire -> out.u8(11).i64(retire.epoch());
             case ProposeEpoch propose -> out.u8(12).i64(propose.epoch()).string(propose.change());
