@@ -18,7 +18,7 @@ quarter of those rounds gets twice the time, so that it can finish or reach the 
 
 ## Test
 
-`LongHandlersTest.oneThatFitsOnAnIdleClusterWaitsWhileEveryBlockIsALittleSlow`, seen to get `over_budget` without the fix.
+`LongHandlersTest.oneThatFitsOnAnIdleClusterRunsThoughEveryBlockIsALittleSlow`, seen to get `over_budget` without the fix.
 
 ## Scripts
 
