@@ -19,28 +19,35 @@ one old item, and the list has only gained, only lost or only reordered items.
 Everything else used to be guessed from the values, which was wrong (bugs 143 to 146). Now `HiddenValues` counts the hidden values
 that an update takes from rows and from its message, and those that it leaves. If one that a rollback hid is gone, and the update
 has made any record of that type or of a sibling subtype, it is refused. [Bug 174](bug-174-kept-field-lost-beside-copy.md) adds
-the case of a copy.
+the case of a copy, and [bug 217](bug-217-kept-field-lost-beside-list-copy.md) states the whole rule.
+
+A group that never ran the newer version, because its deployment was cut short, had no list of the hidden fields, and refused
+nothing once a shard had moved there. A group now notes them when it agrees to a release. The list also lacked the fields of types
+that only messages have.
+
+A row that is deleted, and made again in a later update, has no hidden fields. That is what the application asked for: on real
+processes, the same two calls leave the same row under the newer version, with no rollback. Keeping the fields for the key's next row
+would give a deleted user's credit to whoever takes the name next. Refusing the delete would stop outboxes, sessions and carts, and
+the deletes that free a full group.
 
 What is left:
 
-- A hidden value goes with its row when the old version deletes that and makes no record of the type. If it builds one from the
-  row's plain values in a later update, or builds another type, nothing can tell that from a delete and an unrelated insert.
-  Refusing every such delete would stop outboxes, sessions and carts during a rollback.
 - A record that is made anew in an old one's place is taken for the same record.
 - Until `stillframe upgrade` the fields are dropped as before, since replicas of 0.2.0 must reproduce each block.
-- By reading: a group that never ran the newer version, because its deployment was cut short, has no list of the hidden fields. If
-  a shard moves there, it carries them but refuses nothing.
+- A record of another type takes nothing from one that is deleted, even in the same update.
 
 ## Test
 
 `EvolvingTypesTest.aFieldOutlivesARollbackAndAnUpdate` and `andATimerAndAMessageThatTheOldVersionHandles` were seen to fail with
 the carrying planted out. The first seven cases of `HiddenFieldsTest` were seen to fail with the guesses. The random seeds'
 wallets changed a list's item in every login, and relied on the guess. They now do so in every third, which may be refused but
-must lose nothing.
+must lose nothing. `HiddenFieldsTest.aGroupThatNeverRanTheNewerVersionRefusesToo` and `soIsOneOfATypeThatNoTableHas` were seen to
+fail without their fixes.
 
 ## Scripts
 
-`rollback-drops-field` passes, with the credit kept.
+`rollback-drops-field` passes, with the credit kept. `remade-row-drops-field` demanded a credit that the newer version does not
+keep either. It now compares a deleted, a remade and a changed row with and without the rollback, and passes.
 
 ## Cost
 

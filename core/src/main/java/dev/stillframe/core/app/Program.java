@@ -181,7 +181,7 @@ public final class Program {
         return Upgrade.obstacles(deployed, this, rollback, fenced);
     }
 
-    /** The tags of the fields that another version has in its tables, and this one would skip. */
+    /** The tags of the fields that another version has in its tables and messages, and this one would skip. */
     public Set<Integer> tagsSkippedIn(Program other) {
         Set<Integer> tags = new TreeSet<>();
         for (ServiceType service : services) {
@@ -190,6 +190,13 @@ public final class Program {
                 TableType old = namesake == null ? null : namesake.rowsOf(table);
                 if (old != null) {
                     tags.addAll(Evolution.skippedTags(table.value(), old.value()));
+                }
+            }
+            for (ServiceMethod handler : handlersOf(service).toList()) {
+                ServiceMethod old = namesake == null ? null : counterpart(handler, namesake);
+                if (old != null) {
+                    tags.addAll(Evolution.skippedTags(handler.argument(), old.argument()));
+                    tags.addAll(Evolution.skippedTags(handler.reply(), old.reply()));
                 }
             }
         }

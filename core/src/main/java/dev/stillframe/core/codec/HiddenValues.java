@@ -1,8 +1,10 @@
 package dev.stillframe.core.codec;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -12,16 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The account of the values that one run finds in unknown fields, and of those that it leaves. Nothing in a new record
- * says which old one it stands for. So a value is in doubt if it is gone, and the run has made any record of its type. A copy
- * elsewhere may be only a history. So it is in doubt too if it has left its place, and such a record has taken no other's place.
+ * says which old one it stands for, so only its place does. A value is in doubt whenever the run has made a record of its type
+ * for which that could be wrong: if the value is gone; if it has left its place, and the new record has taken no other's; or
+ * if the new record has taken it over, while the old one lives on elsewhere.
  */
 public final class HiddenValues {
     private record Value(Class<?> record, int tag, ByteBuffer bytes) {}
 
-    /** @param place where in its row the value's record is. A list's items share one */
+    /** @param place where in its row the value's record is */
     private record Located(Value value, int place) {}
 
-    /** From a place to one inside it, by a field's tag or a map's key. */
+    /** From a place to one inside it, by a field's tag, a map's key or a list's index. */
     private record Step(int from, Object by) {}
 
     /** Numbers the places from 1. The whole row is 0. */
@@ -35,6 +38,11 @@ public final class HiddenValues {
 
     /** Those that are no longer at the place in a row, or in the message, where they were. */
     private final Set<Value> displaced = new HashSet<>();
+
+    /** The old records that a changed one has succeeded, and the bytes of those that were stored or sent as they are. */
+    private final List<StoredValue> succeeded = new ArrayList<>();
+
+    private final Set<ByteBuffer> kept = new HashSet<>();
 
     private final Set<Class<?>> made = new HashSet<>();
     private final Set<Class<?>> madeWithoutPlace = new HashSet<>();
@@ -69,6 +77,15 @@ public final class HiddenValues {
         }
     }
 
+    /** Notes an old record whose place another has taken, which differs from it. */
+    void noteSucceeded(StoredValue old) {
+        succeeded.add(old);
+    }
+
+    void noteKept(StoredValue old) {
+        kept.add(ByteBuffer.wrap(old.toBytes(true)));
+    }
+
     /** Notes what is stored or sent. */
     public void leave(Codec codec, byte[] bytes) {
         forEach(codec, bytes, value -> {
@@ -85,9 +102,14 @@ public final class HiddenValues {
                 gone.add(value);
             }
         });
-        return Stream.concat(
+        return Stream.of(
                         gone.stream().filter(value -> made.contains(value.record())),
-                        displaced.stream().filter(value -> madeWithoutPlace.contains(value.record())))
+                        displaced.stream().filter(value -> madeWithoutPlace.contains(value.record())),
+                        succeeded.stream()
+                                .filter(old -> kept.contains(ByteBuffer.wrap(old.toBytes(true))))
+                                .flatMap(HiddenValues::valuesOf)
+                                .filter(value -> taken.getOrDefault(value, 0) < 0))
+                .flatMap(values -> values)
                 .map(Value::tag)
                 .collect(Collectors.toSet());
     }
@@ -104,16 +126,19 @@ public final class HiddenValues {
     }
 
     private void locate(StoredValue stored, int place, Consumer<Located> action) {
-        RecordCodec record = stored.record;
-        if (record != null) {
-            stored.unknown.forEach((tag, field) -> action.accept(
-                    new Located(new Value(record.type, tag, ByteBuffer.wrap(field.toBytes(true))), place)));
-            stored.parts.forEach((tag, part) -> locate(part, inside(place, tag), action));
-        } else if (stored.isMap) {
-            stored.entries().forEach((key, part) -> locate(part, inside(place, key), action));
-        } else {
-            stored.parts.values().forEach(part -> locate(part, place, action));
-        }
+        valuesOf(stored).forEach(value -> action.accept(new Located(value, place)));
+        Map<?, StoredValue> parts = stored.isMap ? stored.entries() : stored.parts;
+        parts.forEach((by, part) -> locate(part, inside(place, by), action));
+    }
+
+    /** Not those of its parts. */
+    private static Stream<Value> valuesOf(StoredValue stored) {
+        return Stream.ofNullable(stored.record)
+                .flatMap(record -> stored.unknown.entrySet().stream()
+                        .map(field -> new Value(
+                                record.type,
+                                field.getKey(),
+                                ByteBuffer.wrap(field.getValue().toBytes(true)))));
     }
 
     private int inside(int place, Object by) {

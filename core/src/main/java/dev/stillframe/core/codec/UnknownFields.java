@@ -61,7 +61,9 @@ public final class UnknownFields {
         for (; !met && scanned < reads.size(); scanned++) {
             met = holdsUnknown(reads.get(scanned).codec(), reads.get(scanned).bytes());
         }
-        StoredValue before = replaced == null ? null : withUnknown(codec, replaced);
+        // A row that has none is a place all the same, which only the account cares about.
+        StoredValue before =
+                replaced == null ? null : account == null ? withUnknown(codec, replaced) : ifReadable(codec, replaced);
         if (value == null || (!met && before == null && account == null)) {
             return bytes;
         }
@@ -95,8 +97,12 @@ public final class UnknownFields {
 
     /** Null unless it can be read, and has unknown fields. */
     static @Nullable StoredValue withUnknown(Codec codec, byte[] bytes) {
+        return holdsUnknown(codec, bytes) ? ifReadable(codec, bytes) : null;
+    }
+
+    private static @Nullable StoredValue ifReadable(Codec codec, byte[] bytes) {
         try {
-            return holdsUnknown(codec, bytes) ? StoredValue.of(codec, bytes) : null;
+            return StoredValue.of(codec, bytes);
         } catch (MalformedException | BadValueException unreadable) {
             return null;
         }
@@ -137,10 +143,19 @@ public final class UnknownFields {
         StoredValue stored = held.stored();
         StoredValue before = origins.getOrDefault(held.value(), replaced);
         before = before != null && before.record == stored.record ? before : null;
-        if (account != null && stored.record != null && !origins.containsKey(held.value())) {
+        if (account != null && origins.containsKey(held.value())) {
+            if (before != null && !before.unknown.isEmpty()) {
+                account.noteKept(before);
+            }
+        } else if (account != null && stored.record != null) {
             // A subtype may stand for any of its siblings.
             for (Codec type : held.codec() instanceof SealedCodec sealed ? sealed.parts() : List.of(held.codec())) {
                 account.noteMade(type.type, before != null);
+            }
+            if (before != null
+                    && !before.unknown.isEmpty()
+                    && !Arrays.equals(before.toBytes(false), stored.toBytes(false))) {
+                account.noteSucceeded(before);
             }
         }
         Map<Integer, Held> parts = partsOf(held);
@@ -149,7 +164,10 @@ public final class UnknownFields {
             stored.unknown.putAll(before.unknown);
             sources = switch (held.codec()) {
                 case MapCodec _ -> byKey(before, stored);
-                case ListCodec _ -> byItem(before, stored, parts);
+                case ListCodec _ ->
+                    account == null && before.unknownTags().findAny().isEmpty()
+                            ? Map.of()
+                            : byItem(before, stored, parts);
                 default -> before.parts;
             };
         }
@@ -167,9 +185,6 @@ public final class UnknownFields {
     }
 
     private Map<Integer, StoredValue> byItem(StoredValue before, StoredValue after, Map<Integer, Held> items) {
-        if (before.unknownTags().findAny().isEmpty()) {
-            return Map.of();
-        }
         return ItemPairs.of(List.copyOf(before.parts.values()), List.copyOf(after.parts.values()), place -> {
             Held item = items.get(place);
             return item == null || origins.containsKey(item.value());

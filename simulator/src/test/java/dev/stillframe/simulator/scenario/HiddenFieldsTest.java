@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.updates.submit.Command;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,8 @@ class HiddenFieldsTest {
                     cx.put(LISTS, 1, new Lines(all));
                     cx.put(LISTS, 2, new Lines(List.of(line(1, "tv", "", 900), line(2, "lamp", "", 40))));
                     cx.put(LINES, 1, line(7, "pen", "", 2));
+                    cx.put(LINES, 3, line(9, "keg", "", 0));
+                    cx.sendAt(cx.now().plusSeconds(60), Shop::bill, new Bill(1 /*2 , 5 2*/));
                     cx.put(NAMED, 1, new Named(Map.of("live", List.of(line(1, "urn", "", 700)))));
                     cx.put(CARTS, 1, new Cart(List.of(line(1, "keg", "", 600)), List.of()));
                     cx.put(ITEMS, 1, line(8, "ink", "", 3));
@@ -61,12 +64,22 @@ class HiddenFieldsTest {
                         case "undo" -> cx.put(CARTS, 1, new Cart(List.of(line(2, "keg", "", 0)), cx.get(CARTS, 1).orElseThrow().lines()));
                         case "keep" -> cx.put(NAMED, 1, new Named(Map.of(
                                 "live", List.of(line(2, "urn", "", 0)), "undo", cx.get(NAMED, 1).orElseThrow().lists().get("live"))));
+                        case "shift" -> cx.put(LISTS, 1, new Lines(List.of(line(5, "shirt", "M", 0), all.get(0), all.get(1), all.get(2))));
+                        case "stack" -> cx.put(BOARDS, 1, new Board(List.of(List.of(line(5, "shirt", "M", 0)), columns.get(0), columns.get(1))));
+                        case "reuse" -> { cx.put(ITEMS, 2, cx.get(LINES, 1).orElseThrow()); cx.put(LINES, 1, line(1, "mug", "", 0)); }
+                        case "ship" -> {
+                            cx.put(CARTS, 1, new Cart(List.of(), cx.get(CARTS, 1).orElseThrow().lines()));
+                            cx.put(LINES, 3, line(8, "keg", "", 0));
+                        }
                         case "sell" -> cx.put(ITEMS, 1, new Sold("ink" /*2 , 0 2*/));
                         case "send" -> { cx.send(Shop::remake, cx.get(LINES, 1).orElseThrow()); cx.delete(LINES, 1); }
                         default -> cx.put(BOARDS, 1, new Board(List.of(
                                 List.of(columns.get(0).get(0), line(3, "cap", "S", 0)), columns.get(1))));
                     }
                 }
+                record Bill(int month /*2 , int discount 2*/) {}
+                public static void bill(Update cx, Bill bill) { cx.sendAt(cx.now().plusSeconds(600), Shop::bill, new Bill(bill.month() + 1 /*2 , bill.discount() 2*/)); }
+                @Exposed public static Cart cart(Read cx) { return cx.get(CARTS, 1).orElseThrow(); }
                 public static void hear(Update cx, Line line) {}
                 public static void remake(Update cx, Line old) { cx.put(LINES, 2, line(old.number() + 1, old.sku(), "", 0)); }
                 @Exposed public static Board board(Read cx) { return cx.get(BOARDS, 1).orElseThrow(); }
@@ -88,7 +101,21 @@ class HiddenFieldsTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"renumber", "move", "archive", "rename", "sell", "history", "tell", "rekey", "undo", "keep"})
+            strings = {
+                "renumber",
+                "move",
+                "archive",
+                "rename",
+                "sell",
+                "history",
+                "tell",
+                "rekey",
+                "undo",
+                "keep",
+                "shift",
+                "stack",
+                "reuse"
+            })
     void aRecordThatMayBeAnOldOneRemadeIsRefused(String what) {
         Stage.Reply reply = stage.update(0, "shop.run", "'" + what + "'");
 
@@ -103,6 +130,35 @@ class HiddenFieldsTest {
         stage.runFor(500);
 
         assertThat(stage.count(Counter.MESSAGES_FAILED)).isOne();
+    }
+
+    @Test
+    void soIsOneOfATypeThatNoTableHas() {
+        stage.runFor(61_000);
+
+        assertThat(stage.count(Counter.MESSAGES_FAILED)).isOne();
+    }
+
+    @Test
+    void aRecordMayMoveWhileAnotherIsChangedInItsPlace() {
+        stage.update(0, "shop.run", "'ship'").result();
+        stage.cluster.deploy(SECOND, 1);
+        stage.runFor(100);
+
+        assertThat(stage.read(0, "shop.cart", "{}").result().get("undo").findValuesAsText("prepaid"))
+                .containsExactly("600");
+    }
+
+    @Test
+    void aGroupThatNeverRanTheNewerVersionRefusesToo() {
+        var two = new Stage(FIRST, 2);
+        two.upgradeAllBut(1, SECOND);
+        two.update(0, "shop.fill", "{}").result();
+        two.cluster.deploy(FIRST, 1);
+        two.administer(0, 0, new Command.MoveShard("shop", 1)).body();
+        two.runFor(2_000);
+
+        assertThat(two.update(0, "shop.run", "'renumber'").message()).contains("rolled back");
     }
 
     @Test

@@ -14,45 +14,62 @@ import java.util.stream.IntStream;
  * up, so an update that might lose one is refused.
  */
 public final class RolledBackFields {
+    private static final int HIDDEN = 0;
+
+    /** Those of the releases that other groups may have run since this one's last activation. Their rows can come here. */
+    private static final int OFFERED = 1;
+
     private RolledBackFields() {}
 
-    /** Notes that one release is about to replace another. */
+    /** Notes a release that the group has agreed to. Its activation may never come. */
+    public static void noteOffer(WritableRows state, Placement deployed, Placement next) {
+        byte[] key = keyOf(next.release(), OFFERED);
+        store(state, key, IntStream.concat(tagsAt(state, key), skipped(deployed, next)));
+    }
+
+    /** Notes that one release is about to replace another, or itself. */
     public static void note(WritableRows state, Placement deployed, Placement next) {
-        if (deployed.release().equals(next.release())) {
-            return;
-        }
-        byte[] key = keyOf(next.release());
-        IntStream hidden =
-                next.program().tagsSkippedIn(deployed.program()).stream().mapToInt(tag -> tag);
-        int[] tags = IntStream.concat(tagsOf(state, next.release()), hidden)
-                .distinct()
-                .sorted()
-                .toArray();
-        if (tags.length > 0 && PastReleases.includes(state, next.release())) {
-            state.put(key, new Encoder().ints(tags).toBytes());
+        Release release = next.release();
+        byte[] hidden = keyOf(release, HIDDEN);
+        byte[] offered = keyOf(release, OFFERED);
+        boolean hasRun =
+                deployed.release().version().equals(release.version()) || PastReleases.includes(state, release);
+        IntStream before = IntStream.concat(tagsAt(state, hidden), tagsAt(state, offered));
+        store(state, hidden, hasRun ? IntStream.concat(before, skipped(next, deployed)) : IntStream.empty());
+        store(state, offered, IntStream.empty());
+    }
+
+    public static boolean exist(Rows state, Release release) {
+        return state.get(keyOf(release, HIDDEN)) != null;
+    }
+
+    public static boolean includeAny(Rows state, Release release, Set<Integer> tags) {
+        return tagsAt(state, keyOf(release, HIDDEN)).anyMatch(tags::contains);
+    }
+
+    private static IntStream skipped(Placement reader, Placement writer) {
+        return reader.program().tagsSkippedIn(writer.program()).stream().mapToInt(tag -> tag);
+    }
+
+    private static void store(WritableRows state, byte[] key, IntStream tags) {
+        int[] all = tags.distinct().sorted().toArray();
+        if (all.length > 0) {
+            state.put(key, new Encoder().ints(all).toBytes());
         } else if (state.get(key) != null) {
             state.delete(key);
         }
     }
 
-    public static boolean exist(Rows state, Release release) {
-        return state.get(keyOf(release)) != null;
-    }
-
-    public static boolean includeAny(Rows state, Release release, Set<Integer> tags) {
-        return tagsOf(state, release).anyMatch(tags::contains);
-    }
-
-    private static IntStream tagsOf(Rows state, Release release) {
-        byte[] row = state.get(keyOf(release));
+    private static IntStream tagsAt(Rows state, byte[] key) {
+        byte[] row = state.get(key);
         return row == null ? IntStream.empty() : Arrays.stream(new Decoder(row).ints());
     }
 
-    private static byte[] keyOf(Release release) {
+    private static byte[] keyOf(Release release, int which) {
         return StateKeys.Space.PAST_RELEASES
                 .key()
                 .string(release.application())
-                .u8(0)
+                .u8(which)
                 .toBytes();
     }
 }

@@ -112,7 +112,8 @@ final class UpdateRun extends Run implements Update {
                 if (refusal == null && kept.mayHaveLostOne()) {
                     refusal = new Failure(
                             Code.SERVICE_ERROR,
-                            path() + " drops a record that has fields of a version that was rolled back,"
+                            path()
+                                    + " drops, moves or copies a record that has fields of a version that was rolled back,"
                                     + " and makes one of its type that might need them; deploy that version again, or a new jar, which gives those fields up");
                 }
             }

@@ -154,6 +154,10 @@ final class DeployJob implements Job {
                 .filter(home -> !home.isNoted(cut.run().state()))
                 .toList();
         newHomes.forEach(home -> home.note(cut.writes()));
+        Placement deployed = cut.run().catalog().placementOf(release.application());
+        if (deployed != null) {
+            RolledBackFields.noteOffer(cut.writes(), deployed, placement);
+        }
         boolean first = broughtJar && reservation(cut) == null;
         new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first, newHomes)
                 .store(cut.writes());
