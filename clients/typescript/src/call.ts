@@ -50,7 +50,8 @@ export async function call(sender: Sender, idempotencyKey: string | undefined, d
       sender.pace.answered();
       return attempt;
     }
-    inDoubt ||= attempt.kind === "lost" ? attempt.sent : attempt.code === "outcome_unknown";
+    const maybeResent = attempt.kind === "refused" && attempt.maybeResent && !attempt.token;
+    inDoubt ||= attempt.kind === "lost" ? attempt.sent : attempt.code === "outcome_unknown" || maybeResent;
     if (attempt.code === "deadline" || attempt.code === "outcome_unknown") {
       patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS);
     }
@@ -60,7 +61,7 @@ export async function call(sender: Sender, idempotencyKey: string | undefined, d
       if (spareMs <= 0 || !WORTH_RETRYING.includes(attempt.code)) {
         const reason = attempt.kind === "lost" ? `${node.url}: ${attempt.message}` : attempt.message;
         const last = new CallError(attempt.code, reason, idempotencyKey);
-        throw inDoubt && idempotencyKey !== undefined ? doubt(last) : last;
+        throw inDoubt && idempotencyKey !== undefined ? doubt(last, maybeResent) : last;
       }
       // A random while, so that clients do not return in step.
       await sleep(Math.min(spareMs, (pauseMs * (1 + Math.random())) / 2));
@@ -113,10 +114,13 @@ function judge(nodes: Nodes, node: Node, attempt: Attempt): void {
   }
 }
 
-function doubt(last: CallError): CallError {
+function doubt(last: CallError, maybeResent: boolean): CallError {
   if (last.code === "outcome_unknown") {
     return last;
   }
-  const reason = `an attempt may have taken effect, and the last one ended in ${last.message}`;
+  const why = maybeResent
+    ? "the gateway does not say that it made a single attempt (Stillframe-Tries)"
+    : "an attempt may have taken effect";
+  const reason = `${why}, and the last one ended in ${last.message}`;
   return new CallError("outcome_unknown", reason, last.idempotencyKey, { cause: last });
 }

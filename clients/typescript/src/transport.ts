@@ -7,6 +7,9 @@ import { parse } from "./json.js";
 const MAX_ANSWER_BYTES = 256 << 20;
 /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
 const VERDICT = "stillframe-verdict";
+const HOP = "stillframe-hop";
+/** A gateway's list of the status of each try. */
+const TRIES = "stillframe-tries";
 
 /** What a client has seen: a frame in decimal, and the text by which the cluster vouches for it. */
 export interface Token {
@@ -37,7 +40,14 @@ export interface Answered {
 /** How one request to one node ended. `lost`: nothing came back, or nothing that a node said. */
 export type Attempt =
   | Answered
-  | { readonly kind: "refused"; readonly code: Code; readonly message: string; readonly token: Token | undefined }
+  | {
+      readonly kind: "refused";
+      readonly code: Code;
+      readonly message: string;
+      readonly token: Token | undefined;
+      /** Whether a gateway may have sent the request to another node first. */
+      readonly maybeResent: boolean;
+    }
   | {
       readonly kind: "lost";
       readonly code: "deadline" | "unavailable";
@@ -139,7 +149,8 @@ function interpret({ statusCode, headers }: http.IncomingMessage, json: string):
     return { kind: "answered", token, body: body as AnswerBody, json };
   }
   if (VERDICT in headers && typeof body.error?.code === "string") {
-    return { kind: "refused", code: body.error.code, message: body.error.message ?? "", token };
+    const maybeResent = mayHaveBeenResent(headers);
+    return { kind: "refused", code: body.error.code, message: body.error.message ?? "", token, maybeResent };
   }
   // Such as a gateway's error, which says nothing of what the node did.
   return {
@@ -148,6 +159,12 @@ function interpret({ statusCode, headers }: http.IncomingMessage, json: string):
     message: `status ${statusCode} in a reply that is not a node's`,
     sent: true,
   };
+}
+
+/** A node's refusal leaves with `Connection` and no `Date`. A proxy must drop the one, and add the other. */
+function mayHaveBeenResent(headers: http.IncomingHttpHeaders): boolean {
+  const passedOn = HOP in headers && (!("connection" in headers) || "date" in headers);
+  return passedOn && !/^\d{3}$/.test(`${headers[TRIES]}`);
 }
 
 function tryParse(json: string): Partial<AnswerBody> & { error?: { code?: Code; message?: string } } {

@@ -7,8 +7,11 @@ import org.jspecify.annotations.Nullable;
 sealed interface Attempt {
     record Answered(Token token, JsonNode tree, String json) implements Attempt {}
 
-    /** @param token that of the state which a service's refusal came from */
-    record Refused(Code code, String message, @Nullable Token token) implements Attempt {}
+    /**
+     * @param token that of the state which a service's refusal came from
+     * @param maybeResent whether a gateway may have sent the request to another node first
+     */
+    record Refused(Code code, String message, @Nullable Token token, boolean maybeResent) implements Attempt {}
 
     /**
      * Nothing came back, or nothing that a node said.

@@ -115,7 +115,7 @@ final class Call {
             case UNAVAILABLE, OUTCOME_UNKNOWN -> nodes.refused(node);
             default -> nodes.served(node);
         }
-        inDoubt |= refused.code() == Code.OUTCOME_UNKNOWN;
+        inDoubt |= refused.code() == Code.OUTCOME_UNKNOWN || refused.maybeResent();
         if (refused.token() != null) {
             // The update is in the log under its key, so this is what became of every attempt.
             inDoubt = false;
@@ -128,7 +128,10 @@ final class Call {
         nodes.silent(node);
         inDoubt |= lost.sent();
         return new Attempt.Refused(
-                lost.timedOut() ? Code.DEADLINE : Code.UNAVAILABLE, node.address.url() + ": " + lost.message(), null);
+                lost.timedOut() ? Code.DEADLINE : Code.UNAVAILABLE,
+                node.address.url() + ": " + lost.message(),
+                null,
+                false);
     }
 
     /** Returns whether to try again. Where the cluster is short of time, a retry also waits for the client's pace. */
@@ -166,7 +169,10 @@ final class Call {
         if (idempotencyKey == null || !inDoubt || last.code() == Code.OUTCOME_UNKNOWN) {
             return plain;
         }
-        String reason = "an attempt may have taken effect, and the last one ended in " + plain.getMessage();
+        String doubt = last.maybeResent()
+                ? "the gateway does not say that it made a single attempt (Stillframe-Tries)"
+                : "an attempt may have taken effect";
+        String reason = doubt + ", and the last one ended in " + plain.getMessage();
         return new CallException(Code.OUTCOME_UNKNOWN, reason, idempotencyKey, plain);
     }
 }

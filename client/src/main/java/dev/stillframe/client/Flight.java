@@ -2,6 +2,7 @@ package dev.stillframe.client;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -13,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class Flight {
     /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
     private static final String VERDICT = "Stillframe-Verdict";
+
+    private static final String HOP = "Stillframe-Hop";
+
+    /** A gateway's list of the status of each try. */
+    private static final String TRIES = "Stillframe-Tries";
 
     private final CompletableFuture<HttpResponse<String>> response;
     private final GatedBody body;
@@ -82,12 +88,21 @@ final class Flight {
                 return new Attempt.Refused(
                         Code.of(error.path("code").asText()),
                         error.path("message").asText(),
-                        token);
+                        token,
+                        mayHaveBeenResent(response.headers()));
             }
             return foreign(response);
         } catch (JsonProcessingException | NumberFormatException e) {
             return foreign(response);
         }
+    }
+
+    /** A node's refusal leaves with {@code Connection} and no {@code Date}. A proxy must drop the one, and add the other. */
+    private static boolean mayHaveBeenResent(HttpHeaders headers) {
+        boolean passedOn = headers.firstValue(HOP).isPresent()
+                && (headers.firstValue("Connection").isEmpty()
+                        || headers.firstValue("Date").isPresent());
+        return passedOn && !String.join(",", headers.allValues(TRIES)).matches("\\d{3}");
     }
 
     private static @Nullable Token tokenOf(JsonNode tree) {

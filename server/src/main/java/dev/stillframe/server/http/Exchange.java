@@ -100,7 +100,8 @@ final class Exchange {
     }
 
     String connectionHeader() {
-        return last ? "connection: close\r\n" : oldClient ? "connection: keep-alive\r\n" : "";
+        boolean explicit = oldClient || (reply != null && reply.isRefusal());
+        return last ? "connection: close\r\n" : explicit ? "connection: keep-alive\r\n" : "";
     }
 
     private static Reply tooLarge(Route route) {
