@@ -65,5 +65,8 @@ final class VerifyCommand implements Callable<Integer> {
                 + " by the cluster's clock)");
         System.out.println("  heights    " + verified.heights());
         System.out.println("  sub-reads  " + verified.subReads());
+        if (verified.hasUncheckedTrace()) {
+            System.out.println("  trace      NOT VERIFIED: no proof from before cluster version 3 covers it");
+        }
     }
 }

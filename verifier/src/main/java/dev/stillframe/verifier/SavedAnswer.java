@@ -10,12 +10,15 @@ import dev.stillframe.core.reads.proof.Evidence;
 import dev.stillframe.core.reads.proof.Excerpt;
 import dev.stillframe.core.reads.proof.Proof;
 import dev.stillframe.core.reads.proof.Signature;
+import dev.stillframe.core.reads.proof.TraceDigest;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** An answer with a proof, parsed and not yet believed. */
 record SavedAnswer(
@@ -24,6 +27,7 @@ record SavedAnswer(
         long frame,
         String token,
         long subReads,
+        byte @Nullable [] traceDigest,
         Proof proof,
         byte[] signature) {
 
@@ -44,8 +48,17 @@ record SavedAnswer(
                 frame(answer.get("frame")),
                 answer.get("token").text(),
                 answer.get("sub_reads").number(),
+                answer.node().has("trace") ? traceDigest(answer.get("trace")) : null,
                 proof(proof, topology),
                 proof.get("signature").bytes());
+    }
+
+    private static byte[] traceDigest(JsonValue trace) throws InvalidProof {
+        try {
+            return TraceDigest.of(trace.node().toString());
+        } catch (UncheckedIOException | ArithmeticException _) {
+            throw new InvalidProof("the trace is not one that a node writes");
+        }
     }
 
     private static Map<String, Long> heights(JsonValue heights) throws InvalidProof {

@@ -10,5 +10,12 @@ import java.util.Map;
  * @param result JSON, as the verifier's own run wrote it
  * @param frame microseconds on the cluster's clock
  * @param heights by the name of the group
+ * @param hasUncheckedTrace whether the answer has a trace that anyone may have written, as before cluster version 3
  */
-public record Verified(Proof.Call call, String result, long frame, Map<String, Long> heights, long subReads) {}
+public record Verified(
+        Proof.Call call,
+        String result,
+        long frame,
+        Map<String, Long> heights,
+        long subReads,
+        boolean hasUncheckedTrace) {}

@@ -89,11 +89,18 @@ public final class Verifier {
             throw new InvalidProof("the read makes " + chain.subReads() + " sub-reads, not " + answer.subReads());
         }
         // This comes last only because the checks above can say more about what is wrong.
-        if (!keys.hasSigned(proof.node(), proof.statement(answer.frame(), answer.token()), answer.signature())) {
-            throw new InvalidProof("the call, the frame, the token or the proof is not as "
+        byte[] statement = proof.statement(answer.frame(), answer.token(), answer.traceDigest());
+        if (!keys.hasSigned(proof.node(), statement, answer.signature())) {
+            throw new InvalidProof("the call, the frame, the token, the trace or the proof is not as "
                     + keys.topology().nodeName(proof.node()) + " signed it");
         }
-        return new Verified(proof.call(), result.node().toString(), answer.frame(), answer.heights(), chain.subReads());
+        return new Verified(
+                proof.call(),
+                result.node().toString(),
+                answer.frame(),
+                answer.heights(),
+                chain.subReads(),
+                answer.traceDigest() != null && !proof.coversTrace());
     }
 
     private Map<Integer, ProvenGroup> provenGroups(SavedAnswer answer) throws InvalidProof {

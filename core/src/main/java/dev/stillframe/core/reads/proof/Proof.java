@@ -1,10 +1,12 @@
 package dev.stillframe.core.reads.proof;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.runtime.call.Json;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that it takes to run a read again, and to trust the rows that it runs on.
@@ -26,15 +28,32 @@ public record Proof(byte[] cluster, int node, Call call, List<Evidence> groups) 
      */
     public record Call(String service, String method, String argument, String caller) {}
 
+    /** Whether the node's signature covers the answer's trace. A verifier of cluster version 2 would refuse that. */
+    public boolean coversTrace() {
+        return groups.stream()
+                .anyMatch(group -> group.excerpt().headers().getFirst().regime().version() >= Version.THIRD);
+    }
+
+    /** The statement of an answer with no trace. */
+    public byte[] statement(long frame, String token) {
+        return statement(frame, token, null);
+    }
+
     /**
      * What the answering node signs. Certificates cannot cover the call, the frame or the token, and several may fit
      * the same rows. This signature is why nobody can swap them afterwards.
+     *
+     * @param trace the {@link TraceDigest} of the answer's trace, if it has one
      */
-    public byte[] statement(long frame, String token) {
+    public byte[] statement(long frame, String token, byte @Nullable [] trace) {
         Encoder out = new Encoder().string("stillframe answer").varint(FORMAT);
         out.bytes(cluster).varint(node).i64(frame).string(token);
         out.string(call.service).string(call.method).string(call.argument).string(call.caller);
-        return Sha256.of(out.list(groups, Evidence::write).toBytes());
+        out.list(groups, Evidence::write);
+        if (trace != null && coversTrace()) {
+            out.bytes(trace);
+        }
+        return Sha256.of(out.toBytes());
     }
 
     /** The {@code proof} of an answer. {@code signature} is the node's, of the {@link #statement}. */

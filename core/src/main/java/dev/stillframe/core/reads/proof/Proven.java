@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An answer that wants a proof, with all that its read saw.
  *
+ * @param trace the {@link TraceDigest} of the answer's trace, if it has one
  * @param runAgain if given, is called in the place of a response once a group no longer has the frame
  */
 public record Proven(
@@ -19,4 +20,5 @@ public record Proven(
         Heights heights,
         List<Reading> readings,
         Answer answer,
+        byte @Nullable [] trace,
         @Nullable Runnable runAgain) {}

@@ -44,6 +44,7 @@ final class Prover {
         final Proof.Call call;
         final Terms terms;
         final Answer answer;
+        final byte @Nullable [] trace;
         final Consumer<Response> done;
         final @Nullable Runnable runAgain;
         final TreeMap<Integer, Canvass> missing = new TreeMap<>();
@@ -56,6 +57,7 @@ final class Prover {
             this.call = call;
             this.terms = read.terms();
             this.answer = read.answer();
+            this.trace = read.trace();
             this.runAgain = read.runAgain();
             this.done = done;
         }
@@ -173,7 +175,7 @@ final class Prover {
                 .submit(
                         () -> {
                             Proof proof = new Proof(signer.cluster(), node.self(), proving.call, proving.found);
-                            byte[] signature = signer.sign(proof.statement(frame, token));
+                            byte[] signature = signer.sign(proof.statement(frame, token, proving.trace));
                             return withProof(proving.answer, proof.toJson(node.topology(), signature));
                         },
                         answer -> end(id, answer));

@@ -1,5 +1,7 @@
 package dev.stillframe.core.reads.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.group.run.Arguments;
@@ -12,6 +14,7 @@ import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.reads.chain.Trail;
 import dev.stillframe.core.reads.fetch.FetchBudget;
 import dev.stillframe.core.reads.proof.Proven;
+import dev.stillframe.core.reads.proof.TraceDigest;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
@@ -77,6 +80,9 @@ final class ReadTask extends Task {
 
     /** What the last run came to, until its frame has been judged. */
     private @Nullable Response response;
+
+    /** Of that response's trace, if a proof is to cover it. */
+    private byte @Nullable [] traceDigest;
 
     private Footprint.@Nullable Share argumentMemory;
     private @Nullable PaidRounds rounds;
@@ -279,13 +285,15 @@ final class ReadTask extends Task {
         if (failure != null) {
             return failure.wasThrown() ? failure.at(position) : failure;
         }
+        byte[] trace = request.trace() ? Json.value(out -> ran.writeTrace(request.traceparent(), out)) : null;
+        traceDigest = trace != null && request.proof() ? TraceDigest.of(new String(trace, UTF_8)) : null;
         return new Answer(ran.toJson(out -> {
             position.write(out);
             out.bare(",\"sub_reads\":");
             out.number(ran.subReads());
-            if (request.trace()) {
+            if (trace != null) {
                 out.bare(",\"trace\":");
-                out.write(Json.value(trace -> ran.writeTrace(request.traceparent(), trace)));
+                out.write(trace);
             }
         }));
     }
@@ -301,7 +309,8 @@ final class ReadTask extends Task {
         }
         if (request.proof() && replied.response() instanceof Answer answer) {
             Runnable runAgain = movedOn ? null : () -> lane.post(this::proveLaterFrame);
-            Proven proven = new Proven(request, ran.terms(), ran.heights(), ran.readings(), answer, runAgain);
+            Proven proven =
+                    new Proven(request, ran.terms(), ran.heights(), ran.readings(), answer, traceDigest, runAgain);
             state = State.HANDED_ON;
             reviewAt = Long.MAX_VALUE;
             lane.toReplica(() ->
