@@ -113,7 +113,7 @@ final class UpdateRun extends Run implements Update {
                     refusal = new Failure(
                             Code.SERVICE_ERROR,
                             path()
-                                    + " drops, moves or copies a record that has fields of a version that was rolled back,"
+                                    + " drops a record that has fields of a version that was rolled back, or moves or copies one,"
                                     + " and makes one of its type that might need them; deploy that version again, or a new jar, which gives those fields up");
                 }
             }
