@@ -44,12 +44,12 @@ The design says that the winner's first entry joins its voters. If that lets the
 committed entry can be lost with a single rolled-back disk. Among five replicas:
 
 1. r4 campaigns in term 3. r3 votes for it, and is then rolled back.
-2. r0 wins term 2 with r0, r1, r2 and r3: one more than a majority, none blank.
+2. r1 wins term 2 with r0, r1 and r2.
 3. r0, r1 and r3 hold its first entry. That is a majority, so it commits.
 4. r2, which lacks the entry, votes for r4. With r3's old vote, r4 has a majority of joined replicas.
 
 `aVoterThatForgotAnEarlierVoteDoesNotMakeUpABareMajority` plays this, and the referee reports the lost entry if commits
-count a bare majority. The cure made the code smaller: commits use the same three-way quorum as elections. Any two
+count a bare majority. The cure made the code smaller: commits use the same quorum as elections. Any two
 such quorums share a replica that remembers. It also lets a leader carry on when most of its followers restart at once.
 
 Three more departures:
@@ -72,7 +72,7 @@ Three more departures:
 - The log never overwrites: a batch names the position that it follows. Truncation and restoring a checkpoint then need
   no disk operations of their own, and have no crash states.
 - Damage to the last batch is taken for a torn write. A marker after each sync would tell them apart, for a second write
-  on every block. The quorum rule already allows for one unnoticed rollback.
+  on every block. The quorum rule already allows for a minority of unnoticed rollbacks.
 
 ## What the tests found
 

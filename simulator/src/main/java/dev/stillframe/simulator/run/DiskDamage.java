@@ -5,31 +5,36 @@ import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Damages disks, within the bound that a group survives: a minority, of which one may have gone back in time unnoticed.
+ * Damages disks, within the bound that a group survives: a minority.
  * A disk counts as damaged until its replica has joined again.
  */
 final class DiskDamage {
     enum Kind {
         EMPTY,
         ROLLED_BACK,
-        /** Counts as unnoticed, because a corrupt end of a log looks just like a torn write. */
         CORRUPT
     }
 
     private final SimulatedCluster cluster;
     private final Dice dice;
-    private final Map<Machine, Kind> damaged = new HashMap<>();
+    private final Set<Machine> damaged = new HashSet<>();
+    private final Set<Machine> miscompiled = new HashSet<>();
     private final Map<Machine, MemoryDisk> backups = new HashMap<>();
     private int fewestVoting = Topology.MOST_REPLICAS;
 
     DiskDamage(SimulatedCluster cluster, Health health, Dice dice) {
         this.cluster = cluster;
         this.dice = dice;
-        health.onJoin(machine -> damaged.remove(machine));
+        health.onJoin(machine -> {
+            damaged.remove(machine);
+            miscompiled.remove(machine);
+        });
     }
 
     /** While groups are resized, the bound is that of the smaller size. */
@@ -40,7 +45,7 @@ final class DiskDamage {
     }
 
     boolean isNone() {
-        return cluster.machines().stream().noneMatch(damaged::containsKey);
+        return cluster.machines().stream().noneMatch(damaged::contains);
     }
 
     /** Takes the copy that a later roll-back returns to. */
@@ -51,7 +56,7 @@ final class DiskDamage {
     /** Stops a machine and damages its disk, unless that would exceed the bound. */
     void inflict(Machine machine, Kind kind) {
         MemoryDisk backup = backups.get(machine);
-        if (!isWithinBound(machine, kind) || (kind == Kind.ROLLED_BACK && backup == null)) {
+        if (!isWithinBound(machine) || (kind == Kind.ROLLED_BACK && backup == null)) {
             return;
         }
         machine.cutPower();
@@ -65,29 +70,33 @@ final class DiskDamage {
         if (kind == Kind.EMPTY || (kind == Kind.ROLLED_BACK && machine.given().voting() > 1)) {
             machine.forgetEpochs();
         }
-        damaged.put(machine, kind);
+        damaged.add(machine);
     }
 
-    /** Restarts a machine with code that diverges, which counts as damage until it has joined with the right code. */
+    /**
+     * Restarts a machine with code that diverges, which counts as damage until it has joined with the right code.
+     * A group has one such at most, since two that made the same mistake would vouch for each other's blocks.
+     */
     void miscompile(Machine machine) {
-        if (isWithinBound(machine, Kind.CORRUPT)) {
+        boolean alone =
+                miscompiled.stream().noneMatch(other -> !other.equals(machine) && other.group() == machine.group());
+        if (alone && isWithinBound(machine)) {
+            miscompiled.add(machine);
             machine.kill();
             machine.startWith(ProbeJars.WRONG);
-            damaged.put(machine, Kind.CORRUPT);
+            damaged.add(machine);
         }
     }
 
-    private boolean isWithinBound(Machine machine, Kind kind) {
+    private boolean isWithinBound(Machine machine) {
         // A group that has just been removed still runs, but the cluster no longer lists its members.
         List<Machine> listed = cluster.group(machine.group());
-        List<Kind> others = (listed.isEmpty() ? damaged.keySet() : listed)
+        long others = (listed.isEmpty() ? damaged : listed)
                 .stream()
                         .filter(other -> other.group() == machine.group())
-                        .filter(other -> !other.equals(machine) && damaged.containsKey(other))
-                        .map(other -> damaged.get(other))
-                        .toList();
+                        .filter(other -> !other.equals(machine) && damaged.contains(other))
+                        .count();
         int minority = (Math.min(fewestVoting, cluster.topology().voting()) - 1) / 2;
-        return others.size() < minority
-                && (kind == Kind.EMPTY || others.stream().allMatch(Kind.EMPTY::equals));
+        return others < minority;
     }
 }

@@ -185,8 +185,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A disk that looks whole is trusted",
                     "group/consensus/Quorum.java",
-                    "notBlank > majority()",
-                    "notBlank >= majority()"),
+                    "return joined >= majority();",
+                    "return notBlank >= majority();"),
             new PlantedBug(
                     "A vote ignores the candidate's log",
                     "group/consensus/RaftMember.java",

@@ -2,7 +2,7 @@ package dev.stillframe.core.group.consensus;
 
 /**
  * Counts the replicas that vote, by their standing. One rule decides elections, commits and whether a leader may stay: any two quorums
- * share a replica that remembers, as long as only a minority of disks is damaged, and only one of them unnoticed.
+ * share a replica that remembers, as long as only a minority of disks is damaged.
  */
 final class Quorum {
     private final int replicas;
@@ -28,9 +28,9 @@ final class Quorum {
         return isAmple() || (isEveryone() && notBlank > 0);
     }
 
-    /** Whether it would be a quorum even if some replica were absent. Otherwise a single disk may be all that remembers. */
+    /** Whether it would be a quorum even if some replica were absent. Any restarted one may have an old disk, so none of those counts. */
     boolean isAmple() {
-        return joined >= majority() || notBlank > majority();
+        return joined >= majority();
     }
 
     /** Whether a majority of the replicas may be those that are absent or blank, and have committed what none here holds. */

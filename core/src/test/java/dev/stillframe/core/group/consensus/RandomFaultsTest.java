@@ -46,8 +46,6 @@ class RandomFaultsTest {
         /** Disks that have lost something, and whose replicas have not joined since. */
         private final Set<Machine> damaged = new HashSet<>();
 
-        private Machine unnoticed;
-
         Storm(long seed) {
             size = SIZES[(int) (seed % SIZES.length)];
             group = new Group(size, seed, Group.SMALL_HEAP);
@@ -74,7 +72,6 @@ class RandomFaultsTest {
                     group.run(random.nextInt(paceMillis));
                 }
                 damaged.removeIf(each -> each.isUp() && each.raft.joined());
-                unnoticed = damaged.contains(unnoticed) ? unnoticed : null;
             }
             calm();
             group.millisToCommit();
@@ -96,11 +93,10 @@ class RandomFaultsTest {
                 case 11 -> replayOldMessages();
                 case 12 -> victim.takeCheckpoint();
                 case 13 -> backups.get(victim.index).add(victim.backUp());
-                case 14 -> damage(victim, false, victim::wipe);
-                case 15 -> damage(victim, true, () -> victim.rollBack(any(backups.get(victim.index))));
-                // In the last batch, corruption looks like a torn write.
+                case 14 -> damage(victim, victim::wipe);
+                case 15 -> damage(victim, () -> victim.rollBack(any(backups.get(victim.index))));
                 case 16 ->
-                    damage(victim, true, () -> {
+                    damage(victim, () -> {
                         victim.kill();
                         victim.disk.corrupt(random);
                     });
@@ -110,12 +106,10 @@ class RandomFaultsTest {
             }
         }
 
-        /** Stays within the design's bound: a minority damaged, of which one unnoticed. */
-        private void damage(Machine victim, boolean silently, Runnable harm) {
-            boolean withinMinority = damaged.contains(victim) || damaged.size() < (size - 1) / 2;
-            if (withinMinority && (!silently || unnoticed == null || unnoticed == victim)) {
+        /** Stays within the design's bound: a minority damaged. */
+        private void damage(Machine victim, Runnable harm) {
+            if (damaged.contains(victim) || damaged.size() < (size - 1) / 2) {
                 damaged.add(victim);
-                unnoticed = silently ? victim : unnoticed;
                 harm.run();
             }
         }

@@ -58,6 +58,29 @@ class ReturningReplicaTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {5, 7})
+    void aMinorityOfOldDisksCannotOutvoteTheLastReplicaThatRemembers(int replicas) {
+        Group group = Group.running(replicas);
+        int minority = replicas / 2;
+        List<Machine> forgetful = group.machines.subList(1, minority + 1);
+        List<Machine.Backup> old = forgetful.stream().map(Machine::backUp).toList();
+        group.lost = letter -> letter.from() > minority || letter.to() > minority;
+        group.millisToCommit();
+
+        group.isolate(0);
+        for (int each = 0; each < minority; each++) {
+            forgetful.get(each).rollBack(old.get(each));
+            forgetful.get(each).start();
+        }
+        group.run(5_000);
+        assertThat(group.leader()).isEmpty();
+
+        group.heal();
+        group.runUntil(group::isSettled);
+        assertThat(group.leaderIndex()).isZero();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void aProcessThatWakesAfterItsCopyHasJoinedMakesUpNoMajority(int replicas) {
         Group group = Group.running(replicas);
@@ -122,15 +145,15 @@ class ReturningReplicaTest {
     }
 
     @Test
-    void afterAPowerCutOneMoreThanAMajorityIsNeeded() {
+    void afterAPowerCutEveryReplicaIsNeeded() {
         Group group = Group.running(7);
         group.work(100);
         group.machines.forEach(Machine::losePower);
-        group.machines.subList(0, 4).forEach(Machine::start);
+        group.machines.subList(0, 6).forEach(Machine::start);
         group.run(5_000);
         assertThat(group.leader()).isEmpty();
 
-        group.machine(4).start();
+        group.machine(6).start();
         group.runUntil(group::isSettled);
 
         group.machine(group.leaderIndex()).kill();
@@ -200,7 +223,7 @@ class ReturningReplicaTest {
         return ((Ballot) group.sent.getLast().message()).granted();
     }
 
-    /** Were the winner's first entry to join its voters at once, r0 would commit it, and r4 would win without it. */
+    /** Were the winner's first entry to join its voters at once, r1 would commit it, and r4 would win without it. */
     @Test
     void aVoterThatForgotAnEarlierVoteDoesNotMakeUpABareMajority() {
         Group group = Group.running(5);
@@ -216,20 +239,19 @@ class ReturningReplicaTest {
         group.run(10);
         group.machine(3).rollBack(beforeItsVote);
 
-        // r0 wins the term between with one more than a majority, but its first entry misses r2.
+        // r1 wins the term between with r0 and r2, but its first entry misses r2.
         group.lost = letter ->
                 letter.from() == 4 || letter.to() == 4 || (letter.to() == 2 && letter.message() instanceof Append);
-        group.machine(0).kill();
-        group.machine(1).kill();
-        List.of(0, 1, 3).forEach(replica -> group.machine(replica).start());
-        group.runUntil(() -> group.raft(0).isLeader());
+        group.machine(3).start();
+        group.deliver(letter(0, 1, new TakeOver(between - 1)));
+        group.runUntil(() -> group.raft(1).isLeader());
         group.run(10);
         assertThat(group.raft(3).lastIndex()).isGreaterThan(committed);
 
         // r2's vote completes r4's majority.
         group.lost = letter -> letter.from() + letter.to() != 6;
         group.runUntil(() -> group.raft(4).isLeader());
-        assertThat(group.raft(0).commitIndex()).isLessThanOrEqualTo(committed);
+        assertThat(group.raft(1).commitIndex()).isLessThanOrEqualTo(committed);
     }
 
     private static Group.Letter letter(int from, int to, Message message) {
