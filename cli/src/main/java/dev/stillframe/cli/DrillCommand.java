@@ -82,6 +82,9 @@ final class DrillCommand implements Callable<Integer> {
     @Option(names = "--replicas", paramLabel = "R", description = "Replicas in each.")
     int replicas = 3;
 
+    @Option(names = "--reproduce-all", description = "Have every follower reproduce every block.")
+    boolean reproduceAll;
+
     @Option(names = "--patience", paramLabel = "SECONDS", description = "How long a recovery may take.")
     int patienceSeconds = 60;
 
@@ -126,10 +129,9 @@ final class DrillCommand implements Callable<Integer> {
                         names.isEmpty()
                                 ? List.of(Scenario.values())
                                 : names.stream().map(this::scenario).toList());
+        Limits limits = Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, CHECKPOINT_BYTES);
         ClusterFolder folder = Drill.plan(groups, replicas)
-                .withLimits(Limits.DEFAULTS
-                        .with(Limit.CHECKPOINT_BYTES, CHECKPOINT_BYTES)
-                        .with(Limit.REPRODUCE_ALL_MS, 0))
+                .withLimits(reproduceAll ? limits.with(Limit.REPRODUCE_ALL_MS, 0) : limits)
                 .create(Files.createTempDirectory("stillframe-drill"));
         narrate("the cluster is in " + folder.path() + ", which is kept unless the drill passes");
         Report report;
