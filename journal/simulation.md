@@ -263,6 +263,12 @@ hot key, ended in `conflict` at its deadline, while links between groups were cu
 was wrong or lost, but P8 says that it should have been served. The leader had taken a slow reader for one that awaits a silent
 group: see [claims on a hot key](fault-checks.md#claims-on-a-hot-key).
 
+## Three seeds with too many proofs
+
+Seeds 41020905, 41171299 and 41231125 failed `CALM_GROUPS_SERVE` at d0d92e7d with "too many proofs under way". In each, a burst of reads
+had 11 to 25 proofs open on the reader, which held 129 to 224 KiB where a heap of 4 MiB allows 128. So the excess was refused at once, as
+P11 asks. The checker excuses such a refusal only on a slowed node, and was left as strict.
+
 ## Cost
 
 At `ecd0116` a seed cost about 75 ms of CPU, JIT and GC included: 25,000 took 253 s on ten cores of a busy AMD EPYC

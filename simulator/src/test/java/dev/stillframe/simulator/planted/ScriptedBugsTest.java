@@ -102,7 +102,7 @@ class ScriptedBugsTest {
                     new PlantedBug(
                             "Vouching: an unknown group passes",
                             "runtime/frame/View.java",
-                            "&& touched.next(by.length) < 0",
+                            "&& touched.next(by.length) < 0 && areLive(touched)",
                             ""),
                     VOUCHING,
                     "aGroupThatThisNodeDoesNotKnowOfIsNot"),
@@ -804,7 +804,7 @@ class ScriptedBugsTest {
                             "boolean quiet = sent ==",
                             "boolean quiet = sent >="),
                     "ReshardTest",
-                    "messagesStayInOrderForEachKeyAndTimersFindTheirShard"),
+                    "aSplitWaitsForMessagesThatAreSlowToArrive"),
             new Case(
                     new PlantedBug(
                             "A resharding does not check a row's shard key",
@@ -1095,6 +1095,22 @@ class ScriptedBugsTest {
                             "&& message.sequence() > skippedUpTo && makesRoom == 0)"),
                     "FailedMessagesTest",
                     "messagesThatOutgrowTheReserveWaitAndNoneOvertakesThem"),
+            new Case(
+                    new PlantedBug(
+                            "Held timers stop their shard's later ones",
+                            "updates/propose/DueTimers.java",
+                            "frontier = timer.place().next();",
+                            "if (!held.isEmpty()) { return; } frontier = timer.place().next();"),
+                    "HeldTimersTest",
+                    "theyHoldUpNoLaterTimerOfTheirShard"),
+            new Case(
+                    new PlantedBug(
+                            "An update does not wait to hear that its reads are in order",
+                            "updates/propose/Trial.java",
+                            "return verdict == Verdict.STAND;",
+                            "return verdict != Verdict.RUN;"),
+                    "OrderTest",
+                    "anUpdateOfBThatReadsASeesTheFirst"),
             new Case(
                     new PlantedBug(
                             "Due timers fill their queue",

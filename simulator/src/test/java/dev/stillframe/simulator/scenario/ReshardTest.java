@@ -12,6 +12,7 @@ import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -164,6 +165,31 @@ class ReshardTest {
         assertThat(stage.read(0, "front.heard", true).result().asInt()).isEqualTo(updates.size());
         assertThat(IntStream.range(0, 20).map(this::last).sum()).isEqualTo(updates.size());
         assertThat(IntStream.range(100, 110).map(this::last)).containsOnly(1);
+    }
+
+    @Test
+    void aSplitWaitsForMessagesThatAreSlowToArrive() {
+        Stage apart = new Stage(JAR, 3);
+        Map<String, Integer> homes = apart.cluster.machine(0).replica().status().services();
+        apart.cluster
+                .network()
+                .add(LinkFault.lag(
+                        apart.cluster.nodes(node -> node / 3 == homes.get("front")),
+                        apart.cluster.nodes(node -> node / 3 == homes.get("stock-1")),
+                        400_000));
+        int front = apart.cluster.awaitLeader(homes.get("front")).node();
+        IntStream.range(0, 20).forEach(product -> apart.startUpdate(front, "front.buy", product, null));
+        apart.runFor(20);
+
+        apart.cluster.await(
+                "the split",
+                () -> apart.administer(front, homes.get("stock-0"), new Command.ReshardService("stock", 8))
+                        .body()
+                        .get("stage")
+                        .asText()
+                        .equals("done"));
+
+        apart.awaitOutcome(front, "front.heard", true, "20");
     }
 
     @Test
