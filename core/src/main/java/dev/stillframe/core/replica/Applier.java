@@ -230,6 +230,8 @@ final class Applier {
     /** Adds a block that this replica has run. */
     void append(BlockRun.Finished finished, long payloadBytes) {
         append(finished.block(), finished.applied(), payloadBytes);
+        // A leader may cut its next block in this same turn.
+        countMemory();
     }
 
     /** Returns false if the entry must wait. */
@@ -358,7 +360,7 @@ final class Applier {
     private void countMemory() {
         long stateBytes = ledger.newestState().bytes();
         node.memory().stateTakes(stateBytes + receipts().bytes());
-        node.memory().recentTakes(ledger.retainedBytes() + loggedBytes + history.bytes());
+        node.memory().recentTakes(ledger.retainedBytes() + Math.max(loggedBytes, raft.logBytes()) + history.bytes());
         node.memory().holds(Memory.Holder.CHECKPOINT, saving == null ? 0 : loggedBytes + saving.bytes());
         Laggard laggard = raft.laggard();
         node.memory().holds(Memory.Holder.REPAIR, transfer.pinnedBytes() + (laggard == null ? 0 : laggard.logBytes()));

@@ -161,6 +161,11 @@ public final class Raft {
         return entries.lastIndex();
     }
 
+    /** The size of the entries that it holds in memory. */
+    public long logBytes() {
+        return entries.bytesBetween(entries.startIndex(), entries.lastIndex());
+    }
+
     public long commitIndex() {
         return member.commitIndex;
     }

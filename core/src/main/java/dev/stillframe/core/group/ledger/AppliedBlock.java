@@ -175,7 +175,17 @@ public final class AppliedBlock {
         }
     }
 
-    long changedBytes() {
+    /** {@link #copiedBytes}, and the rest of the log entry that its changes lie in. */
+    long retainedBytes() {
+        return copiedBytes + entryBytes() - changedBytes();
+    }
+
+    /** Its changes keep their whole log entry, with the updates' arguments and replies. */
+    long entryBytes() {
+        return Math.max(changedBytes(), Math.max(changes.heldBytes(), internal.heldBytes()));
+    }
+
+    private long changedBytes() {
         return (long) changes.bytes() + internal.bytes();
     }
 }

@@ -2,6 +2,7 @@ package dev.stillframe.core.group.ledger;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
@@ -51,6 +52,11 @@ public final class Changes {
     /** The length of the encoding. */
     public int bytes() {
         return length;
+    }
+
+    /** The heap that it keeps, which is all of an array that it shares. */
+    long heldBytes() {
+        return HeapBytes.of(buffer.length);
     }
 
     public byte[] hash() {

@@ -179,14 +179,14 @@ public final class Ledger {
             throw new IllegalStateException("height " + block.height() + " does not follow " + tip().height());
         }
         blocks.add(block);
-        retainedBytes += block.copiedBytes();
+        retainedBytes += block.retainedBytes();
         overwrittenBytes += block.copiedBytes();
         block.ledger = this;
         if (block.hasState()) {
             applied = block;
             unappliedBytes = 0;
         } else {
-            unappliedBytes += block.changedBytes();
+            unappliedBytes += block.entryBytes();
         }
         dropExcess();
         if (block.height() - Math.max(certified.height(), oldest().height()) > MOST_UNCERTIFIED) {
@@ -210,7 +210,7 @@ public final class Ledger {
         }
         while (tip().height() >= height) {
             tip().ledger = null;
-            retainedBytes -= blocks.removeLast().copiedBytes();
+            retainedBytes -= blocks.removeLast().retainedBytes();
         }
         findApplied();
         return true;
@@ -280,7 +280,7 @@ public final class Ledger {
                 applied = block;
                 return;
             }
-            unappliedBytes += block.changedBytes();
+            unappliedBytes += block.entryBytes();
         }
         throw new IllegalStateException("the oldest height has no state");
     }
@@ -290,11 +290,11 @@ public final class Ledger {
         int dropped = 0;
         while (blocks.get(dropped).height() < below
                 && (retainedBytes > windowBytes || blocks.get(dropped + 1).stamp() < oldestFrame)) {
-            retainedBytes -= blocks.get(++dropped).copiedBytes();
+            retainedBytes -= blocks.get(++dropped).retainedBytes();
         }
         // Later states are worked out from the oldest.
         while (!blocks.get(dropped).hasState()) {
-            retainedBytes += blocks.get(dropped--).copiedBytes();
+            retainedBytes += blocks.get(dropped--).retainedBytes();
         }
         if (dropped > 0) {
             onDropping.accept(blocks.get(dropped).height());
