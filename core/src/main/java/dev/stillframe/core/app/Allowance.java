@@ -1,6 +1,7 @@
 package dev.stillframe.core.app;
 
 import dev.stillframe.core.sandbox.Balance;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,12 @@ public final class Allowance {
     public Allowance withHeap(long heapBytes) {
         long most = Math.max(heapBytes, Math.max(bytes(), Balance.LEAST_BUILT_BYTES));
         return new Allowance(steps(), bytes(), builtBytes -> builtBytes <= most);
+    }
+
+    /** Also ends the run once {@code room} denies the heap that its values take. */
+    public Allowance within(BooleanSupplier room) {
+        long most = Math.max(bytes(), Balance.LEAST_BUILT_BYTES);
+        return new Allowance(steps(), bytes(), builtBytes -> builtBytes <= most && room.getAsBoolean());
     }
 
     /** About the heap that the codecs have built for the run. It is no part of {@link #bytes}. */

@@ -69,6 +69,7 @@ public final class Memory {
     private final Owner owner = Owner.current();
     private final long heapBytes;
     private final long besideStateBytes;
+    private final long recentShareBytes;
     private final long mostHttpBytes;
     private final long[] held = new long[Holder.values().length];
     private long heldBytes;
@@ -80,6 +81,7 @@ public final class Memory {
     public Memory(Settings settings) {
         heapBytes = settings.heapBytes();
         besideStateBytes = settings.heapBytes() - standingBytes(settings);
+        recentShareBytes = recentShareBytes(settings);
         mostHttpBytes = Math.max(LEAST_HTTP_BYTES, settings.heapBytes() / 8);
         roomBytes = besideStateBytes;
     }
@@ -91,15 +93,19 @@ public final class Memory {
 
     /** The most that is set aside whether or not it is in use. */
     static long standingBytes(Settings settings) {
+        return recentShareBytes(settings)
+                + settings.heapBytes() / 100 * (Settings.STORE_HEAP_PERCENT + Settings.CHANGES_HEAP_PERCENT)
+                + settings.heapBytes() / 100 * COLLECTOR_PERCENT;
+    }
+
+    /** The part of that for the snapshots, the log and the history. */
+    private static long recentShareBytes(Settings settings) {
         long recent = Stream.of(Limit.SNAPSHOT_HEAP_PERCENT, Limit.LOG_HEAP_PERCENT)
                 .mapToLong(settings::heapShareBytes)
                 .sum();
         long log = settings.checkpointDistanceBytes(settings.heapShareBytes(Limit.STATE_HEAP_PERCENT))
                 + (Settings.LOG_TAIL_UNITS + Settings.UNCOMMITTED_UNITS) * settings.logUnitBytes();
-        return recent
-                + settings.heapBytes() / 100 * (Settings.STORE_HEAP_PERCENT + Settings.CHANGES_HEAP_PERCENT)
-                + log
-                + settings.heapBytes() / 100 * COLLECTOR_PERCENT;
+        return recent + log;
     }
 
     public void stateTakes(long bytes) {
@@ -139,6 +145,11 @@ public final class Memory {
         long carriedBytes = held[Holder.OUTGOING.ordinal()] / COPIES_OUTGOING * COPIES_IN_A_BLOCK;
         long spareBytes = heapBytes - stateBytes - recentBytes - codeBytes - pinnedBytes() - carriedBytes;
         return Math.max(SMALL_CALL_BYTES, spareBytes / COPIES_IN_A_BLOCK);
+    }
+
+    /** What reads may borrow, since they end within seconds: half of what is unused of the shares for the recent past. */
+    public long lendableBytes() {
+        return Math.max(0, recentShareBytes + Math.min(0, roomBytes - codeBytes) - recentBytes - pinnedBytes()) / 2;
     }
 
     public static boolean isSmall(long callBytes) {

@@ -91,7 +91,7 @@ public final class Arguments {
     public static <T extends @Nullable Object> T convert(Shard shard, Limits limits, Code ifInvalid, Supplier<T> work)
             throws Refusal {
         try {
-            return shard.program().metered(Budget.of(limits).allowance(), work);
+            return shard.program().metered(Budget.of(limits).allowance().within(DecodingRoom::suffices), work);
         } catch (OverBudget e) {
             throw new Refusal(Budget.over(e.exceeded(), limits, "a record of " + shard.name()));
         } catch (UnknownNameException e) {

@@ -3,11 +3,11 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.codec.Codec;
-import dev.stillframe.core.codec.HeapAccount;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.group.run.DecodingRoom;
 import dev.stillframe.core.group.run.Logged;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -15,6 +15,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One chain's calls: which may be made, and what each is charged. */
@@ -94,9 +95,14 @@ final class CallTree {
         return state.isRunning();
     }
 
-    /** The same for what has been decoded for it outside its runs, since {@link HeapAccount#builtOnThisThread} was this. */
-    boolean holdBuiltSince(Call call, long builtBefore) {
-        return hold(call, HeapAccount.builtOnThisThread() - builtBefore);
+    /** Decodes a value for a call outside its runs, and counts that as it grows. */
+    <T extends @Nullable Object> T decode(Supplier<String> path, DecodingRoom.Work<T> work) throws Refusal {
+        return DecodingRoom.within(
+                (moreBytes, _) -> {
+                    callBytes += moreBytes;
+                    return state.memory.add(moreBytes) ? null : state.memory.full(path.get());
+                },
+                work);
     }
 
     void finish(Call call, @Nullable Object result) {
@@ -184,11 +190,11 @@ final class CallTree {
     private @Nullable Call translate(Call.@Nullable Asker asker, @Nullable Call caller, Invocation asked) {
         Question question = Question.of(asked, host.limits);
         try {
-            long builtBefore = HeapAccount.builtOnThisThread();
-            Invocation placed = groups.place(asked, catalog -> question.bind(catalog, host.limits));
+            Invocation placed = decode(
+                    question::toString, () -> groups.place(asked, catalog -> question.bind(catalog, host.limits)));
             Call call = new Call(asker, caller, placed.shard(), placed.method(), placed.argument());
             call.editNotes().callersCodec = asked.method().result();
-            return holdBuiltSince(call, builtBefore) ? call : null;
+            return call;
         } catch (Refusal e) {
             state.refuse(e.failure());
             return null;

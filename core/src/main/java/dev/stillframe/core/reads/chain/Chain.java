@@ -2,7 +2,6 @@ package dev.stillframe.core.reads.chain;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.codec.HeapAccount;
 import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
@@ -193,36 +192,38 @@ public final class Chain {
 
     private void open() {
         int depth = 1 + state.terms.trail().hops().size();
-        Catalog catalog = host.source.likelyCatalog();
-        long builtBefore = HeapAccount.builtOnThisThread();
         try {
-            Invocation invocation;
-            try {
-                invocation = opening.bind(catalog);
-            } catch (Refusal e) {
-                // That was only a guess, and so the word of some group is needed.
-                int group = ChainHost.homeGroup(host.settings);
-                Catalog home = groups.enter(group);
-                if (home.mayAwaitEquipment(host.settings.topology(), group)) {
-                    throw new Refusal(
-                            Code.UNAVAILABLE,
-                            Topology.groupName(group) + " is new, and may not have every application yet");
-                }
-                if (home == catalog) {
-                    throw e;
-                }
-                invocation = opening.bind(home);
-            }
-            Invocation placed = groups.place(invocation, opening::bind);
+            Invocation placed = tree.decode(this::path, this::bindFirst);
             root = tree.add(null, null, depth, placed.shard(), placed.method(), placed.argument());
         } catch (Refusal e) {
             state.refuse(e.failure());
         }
         if (root != null) {
-            tree.holdBuiltSince(root, builtBefore);
             rootRun = new ReadRun(tree, root, depth);
             rootRun.beginAll(root);
         }
+    }
+
+    private Invocation bindFirst() throws Refusal {
+        Catalog catalog = host.source.likelyCatalog();
+        Invocation invocation;
+        try {
+            invocation = opening.bind(catalog);
+        } catch (Refusal e) {
+            // That was only a guess, and so the word of some group is needed.
+            int group = ChainHost.homeGroup(host.settings);
+            Catalog home = groups.enter(group);
+            if (home.mayAwaitEquipment(host.settings.topology(), group)) {
+                throw new Refusal(
+                        Code.UNAVAILABLE,
+                        Topology.groupName(group) + " is new, and may not have every application yet");
+            }
+            if (home == catalog) {
+                throw e;
+            }
+            invocation = opening.bind(home);
+        }
+        return groups.place(invocation, opening::bind);
     }
 
     private String path() {

@@ -34,8 +34,13 @@ public final class Footprint {
     /** For the thread that owns the node's memory: reports the total, and learns the room. */
     public void reconcile(Memory memory) {
         memory.holds(Memory.Holder.CHAINS, 0);
-        Room now = new Room(memory.largeBytes() - memory.heldBytes(), memory.roomForSmall(), memory.answerBytes());
-        memory.holds(Memory.Holder.CHAINS, totalBytes.get());
+        // So that a group's data, however much, does not make it refuse the reads that it used to answer.
+        long lentBytes = Math.clamp(shareBytes - memory.largeBytes(), 0, memory.lendableBytes());
+        Room now = new Room(
+                memory.largeBytes() - memory.heldBytes() + lentBytes,
+                memory.roomForSmall() + lentBytes,
+                memory.answerBytes());
+        memory.holds(Memory.Holder.CHAINS, Math.max(0, totalBytes.get() - lentBytes));
         if (!now.equals(room)) {
             room = now;
         }

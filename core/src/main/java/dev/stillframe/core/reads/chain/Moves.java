@@ -1,7 +1,6 @@
 package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.base.wire.HeapBytes;
-import dev.stillframe.core.codec.HeapAccount;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -71,11 +70,10 @@ final class Moves {
             switch (conclusion.result()) {
                 case Failure thrown -> tree.fail(call, thrown);
                 case Result.Value value -> {
-                    long builtBefore = HeapAccount.builtOnThisThread();
-                    Object result = tree.convertResult(call, codec -> codec.fromBytes(value.bytes()));
-                    if (tree.holdBuiltSince(call, builtBefore)) {
-                        tree.finish(call, result);
-                    }
+                    Object result = tree.decode(
+                            () -> tree.paths.describe(call),
+                            () -> tree.convertResult(call, codec -> codec.fromBytes(value.bytes())));
+                    tree.finish(call, result);
                 }
             }
         } catch (Refusal e) {

@@ -28,6 +28,9 @@ final class Backlog {
     /** The largest jar or reply that the next block may take. The service worker reads it. */
     private volatile long mostCarriedBytes;
 
+    /** The same for an argument, once it is decoded. */
+    private volatile long mostDecodedBytes;
+
     Backlog(Settings settings, Memory memory) {
         this.memory = memory;
         this.shareBytes = Math.max(LEAST_SHARE_BYTES, settings.heapBytes() / 100 * HEAP_PERCENT);
@@ -69,6 +72,11 @@ final class Backlog {
     void recountOutgoing(long outgoingBytes) {
         memory.holds(Memory.Holder.OUTGOING, outgoingBytes);
         mostCarriedBytes = memory.mostCarriedBytes();
+        mostDecodedBytes = memory.largeBytes();
+    }
+
+    long mostDecodedBytes() {
+        return mostDecodedBytes;
     }
 
     /** Whether the block that is being cut has room for a jar or a reply, and all the copies that are made of it. */

@@ -170,7 +170,7 @@ final class CallJob implements Job {
             if (!cut.admits(subject)) {
                 return false;
             }
-            parsed = cut.guarded(subject, () -> Parsed.of(byKey, catalog, node.limits(), node.group()));
+            parsed = parseWithinRoom(cut, byKey);
             request = request.to(parsed.shard());
         }
         generation = catalog.homes().generationOf(service.name());
@@ -238,8 +238,17 @@ final class CallJob implements Job {
             if (!cut.admits(subject)) {
                 return null;
             }
-            parsed = cut.guarded(subject, () -> Parsed.of(request, catalog, node.limits(), node.group()));
+            parsed = parseWithinRoom(cut, request);
         }
         return parsed;
+    }
+
+    /** One that may have run cannot be refused, since its receipt may be found only through its shard key. */
+    private Parsed parseWithinRoom(Cut cut, Request call) throws Refusal {
+        long mostBytes =
+                mayHaveRun && !neverRan ? Long.MAX_VALUE : leading.backlog().mostDecodedBytes();
+        Catalog catalog = cut.run().catalog();
+        return cut.guarded(
+                Parsed.subjectOf(call), () -> Parsed.within(mostBytes, call, catalog, node.limits(), node.group()));
     }
 }

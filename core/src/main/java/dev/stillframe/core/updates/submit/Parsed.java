@@ -8,8 +8,10 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.run.Arguments;
+import dev.stillframe.core.group.run.DecodingRoom;
 import dev.stillframe.core.group.work.Subject;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.updates.block.Fingerprint;
@@ -31,6 +33,20 @@ public record Parsed(String shard, int group, long code, byte[] argument, long t
         byte[] argument = Arguments.convert(
                 shard, limits, Code.BAD_REQUEST, () -> bound.method().argument().toBytes(bound.argument()));
         return new Parsed(shard.name(), shard.group(), codeOf(shard), argument, 0, 0);
+    }
+
+    /** The same, unless the argument takes more of the heap than that once it is decoded. */
+    public static Parsed within(long mostBytes, Request request, Catalog catalog, Limits limits, int nearGroup)
+            throws Refusal {
+        return DecodingRoom.within(
+                (_, allBytes) -> allBytes <= mostBytes
+                        ? null
+                        : new Failure(
+                                Code.OVERLOADED,
+                                "once decoded, the argument of "
+                                        + subjectOf(request).path() + " takes more than the " + (mostBytes >> 20)
+                                        + " MiB that a node's state leaves for large calls"),
+                () -> of(request, catalog, limits, nearGroup));
     }
 
     public static Subject subjectOf(Request request) {

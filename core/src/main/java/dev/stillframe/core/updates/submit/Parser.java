@@ -79,6 +79,7 @@ final class Parser {
     private final class Batch implements ServiceJobs.Job<List<Parsing>> {
         private final List<Parsing> updates;
         private final Catalog catalog;
+        private final long roomBytes = node.memory().largeBytes();
         private int next;
 
         Batch(List<Parsing> updates, Catalog catalog) {
@@ -98,7 +99,9 @@ final class Parser {
                                 Code.OVERLOADED, "another node is still busy with this call of " + subject.path());
                     }
                     update.parsed = guard.run(
-                            subject, catalog, () -> Parsed.of(update.request, catalog, node.limits(), node.group()));
+                            subject,
+                            catalog,
+                            () -> Parsed.within(roomBytes, update.request, catalog, node.limits(), node.group()));
                 } catch (Refusal e) {
                     update.failure = e.failure();
                 }
