@@ -86,6 +86,7 @@ final class Epochs implements AutoCloseable {
         if (nodes.stream().anyMatch(node -> node.epoch() > topology().epoch())) {
             throw outOfDate();
         }
+        requireKnownMachines(nodes);
         if (canAgree()) {
             takeOver(command, agreement().latest());
         } else if (!command.equals(Growth.UPGRADE)) {
@@ -95,6 +96,20 @@ final class Epochs implements AutoCloseable {
                             + " or use the command of Stillframe 0.2.0");
         }
         return nodes;
+    }
+
+    /** A replacement begins no epoch. Nodes that run under the file's learn nothing from it, but refuse it if it lacks one. */
+    private void requireKnownMachines(List<NodeStatus> nodes) {
+        List<Member> current = nodes.stream()
+                .filter(node -> node.epoch() == topology().epoch())
+                .map(NodeStatus::member)
+                .toList();
+        admin.announceToAll(current, config().roster()).values().stream()
+                .filter(reason -> reason.endsWith(Roster.OUT_OF_DATE))
+                .findFirst()
+                .ifPresent(reason -> {
+                    throw new ClusterException("nothing was changed: " + reason);
+                });
     }
 
     /** The upgrade to this version needs no agreement: it is the only change allowed, and the same whoever makes it. */

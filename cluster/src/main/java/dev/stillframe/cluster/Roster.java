@@ -17,6 +17,9 @@ import java.util.stream.Collectors;
  * @param everyMember by node number, with those that have left
  */
 public record Roster(Topology topology, List<Member> everyMember) {
+    /** Ends the refusal of a roster that an operator made from an old cluster file. */
+    public static final String OUT_OF_DATE = ", so this copy of cluster.toml is out of date";
+
     public static Roster parse(byte[] text, ClusterConfig config) {
         try {
             Fields fields = ClusterFile.fields(new String(text, UTF_8));

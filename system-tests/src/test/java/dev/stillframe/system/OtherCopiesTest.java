@@ -76,6 +76,24 @@ class OtherCopiesTest {
         }
     }
 
+    @Test
+    void aCopyFromBeforeAReplacementHasNoChangeAgreed() throws IOException {
+        var plan = TestCluster.plan(2, 2).withFirstPort(FreePorts.find(8));
+        try (var nodes = LocalCluster.start(plan.create(dir.resolve("cluster")), TestCluster.OPTIONS)) {
+            Path folder = nodes.folder().path();
+            Path stale = deskOf(folder, "stale");
+            nodes.kill(1);
+            run("replace g0-r1 --host 127.0.0.1", folder).output();
+            nodes.start(1);
+            eventually("it is ready", () -> nodes.admin().status(1).isReady());
+
+            assertThat(run("group remove g1", stale).complaint()).contains("g0-r1 is already generation 1");
+
+            run("reader remove g1-r0", folder).output();
+            assertThat(nodes.admin().status(0).epoch()).isOne();
+        }
+    }
+
     private Path deskOf(Path folder, String name) throws IOException {
         Path desk = Files.createDirectory(dir.resolve(name));
         for (String file : List.of(ClusterFile.NAME, "admin.key")) {

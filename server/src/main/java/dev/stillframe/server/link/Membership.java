@@ -89,6 +89,6 @@ public final class Membership {
     }
 
     private static ClusterException outOfDate(String why) {
-        return new ClusterException(why + ", so this copy of cluster.toml is out of date");
+        return new ClusterException(why + Roster.OUT_OF_DATE);
     }
 }
