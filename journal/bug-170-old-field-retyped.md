@@ -14,7 +14,7 @@ it did not explain passed.
 ## Fix
 
 `FieldKinds` tries a stored tag against the name of each field that has no past, with every plain kind and every collection of
-one. A match refuses the deployment. A collection of collections is not tried.
+one. A match refuses the deployment. [Bug 210](bug-210-old-nested-field-retyped.md) adds deeper ones.
 
 ## Test
 

@@ -15,6 +15,10 @@ The fix of bug 168 asked only whether one version had both fields.
 
 `Misreading` follows any chain of versions in which the fields on the way have met.
 
+A rollback from the fields `m, b` to `a, m` is still taken, though `a` became `m` and then `b`. That is no misreading of its own.
+On real processes (`rollback-across-shared-field`) it shows just what the plain rollback from `m, b` to `m` does, which hides `b` as any
+rollback hides a new field, and `b` is there when its version returns. To refuse it would only force that detour.
+
 ## Test
 
 `ReturningTypesTest.twoRenamesInARowAreOneAllTheSame`, seen to fail without the fix.

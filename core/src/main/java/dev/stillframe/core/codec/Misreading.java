@@ -119,10 +119,15 @@ public final class Misreading {
     /** A stored field that the record lacks is fine if it was merely removed. */
     private @Nullable String ofUnknown(RecordCodec record, List<Place> past, int tag, boolean inKey) {
         for (Component field : record.fields()) {
-            // A field may be older than the record of its types, or have come with its record from another table.
-            String kind =
-                    named(past, field.name()).findFirst().map(Place::kind).orElseGet(() -> kinds.of(field.name(), tag));
-            if (kind != null && Component.tagOf(field.name(), kind) == tag) {
+            Place recorded = named(past, field.name()).findFirst().orElse(null);
+            String kind = null;
+            if (recorded != null) {
+                kind = Component.tagOf(field.name(), recorded.kind()) == tag ? recorded.kind() : null;
+            } else if (past.stream().allMatch(version -> nameOf(tag, version) == null)) {
+                // It is older than the record of its types, or has come with its record from another table.
+                kind = kinds.of(field.name(), tag, in);
+            }
+            if (kind != null) {
                 return changed("." + field.name(), kind, field.codec());
             }
         }
@@ -133,12 +138,7 @@ public final class Misreading {
                             + " first deploy the jar that wrote it";
         }
         Place newest = past.getFirst();
-        String removed = newest.names().stream()
-                .filter(name -> Component.tagOf(
-                                name, Objects.requireNonNull(newest.part(name)).kind())
-                        == tag)
-                .findAny()
-                .orElse(null);
+        String removed = nameOf(tag, newest);
         if (removed == null) {
             return null;
         }
@@ -155,6 +155,15 @@ public final class Misreading {
                                 && added.stream().allMatch(name -> version.part(name) == null))
                 && Collections.disjoint(possibleNames(removed, record, past), added);
         return added.isEmpty() || unrelated ? null : ": " + Comparison.renaming(List.of(removed), added);
+    }
+
+    private static @Nullable String nameOf(int tag, Place record) {
+        return record.names().stream()
+                .filter(name -> Component.tagOf(
+                                name, Objects.requireNonNull(record.part(name)).kind())
+                        == tag)
+                .findAny()
+                .orElse(null);
     }
 
     /** A rename goes by way of a version with both names. A field that the reader and the newest writer share is no such name. */

@@ -191,6 +191,21 @@ class ReturningTypesTest {
         deploy(bank("record Wallet(int id, long other) {}" + archive));
     }
 
+    @Test
+    void soDoesACollectionOfCollections() {
+        String archive = TABLE + """
+                static final Table<Integer, Wallet> OLD = Table.of("old", Integer.class, Wallet.class);
+                @Exposed public static void archive(Update cx) { cx.put(OLD, 1, cx.get(WALLETS, 1).get()); clear(cx); }
+                """;
+        deploy(wallets("int id, List<List<Integer>> cents"));
+        stage.update(0, "bank.put", "{'id':1,'cents':[[5]]}").result();
+        deploy(bank("record Wallet(int id) {}" + archive));
+        stage.update(0, "bank.archive", "{}").result();
+
+        assertThat(refusalOf(bank("record Wallet(int id, List<List<Long>> cents) {}" + archive)))
+                .contains("bank.old", "the type changed from List<List<Integer>>");
+    }
+
     private void deploy(byte[]... jars) {
         for (byte[] jar : jars) {
             stage.cluster.deploy(jar, 1);

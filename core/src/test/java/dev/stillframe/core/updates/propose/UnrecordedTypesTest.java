@@ -39,12 +39,15 @@ class UnrecordedTypesTest {
             Instant              | "2027-01-31T09:30:00Z"
             List<Long>           | [5]
             Map<String, Integer> | {"a":5}
+            Set<UUID>            | ["0c4e5f0a-7d1b-4000-8000-000000000000"]
+            Map<String, List<Integer>>                           | {"a":[5]}
+            Map<String, List<Integer>>                           | {"a":[]}
+            Optional<List<Set<Long>>>                            | [[5],null,[]]
+            List<List<List<List<Optional<Duration>>>>>           | [[[["PT1S"]]]]
+            Map<Long, Map<String, Map<LocalDate, List<Double>>>> | {"1":{"a":{"2027-01-31":[0.5]}}}
             """)
     void aFieldCannotReturnWithAnotherType(String type, String value) throws InvalidApplication {
-        Shard writer = shardOf(bank("int id, " + type + " credit"));
-        TableType table = writer.service().tables().getFirst();
-        Object account = table.value().fromJson(("{\"id\":1,\"credit\":" + value + "}").getBytes(UTF_8));
-        var row = new Entry(Tables.keyOf(writer, table, 1), table.value().toBytes(account));
+        Entry row = rowWith(type, value);
 
         assertThat(obstacles(row, "int id, long credit"))
                 .singleElement()
@@ -52,6 +55,19 @@ class UnrecordedTypesTest {
                 .contains("Account.credit: the type changed from " + type + " to long");
         assertThat(obstacles(row, "int id, " + type + " credit")).isEmpty();
         assertThat(obstacles(row, "int id, long other")).isEmpty();
+    }
+
+    @Test
+    void oneThatIsNestedTooDeepToTellKeepsOutAnyNewField() throws InvalidApplication {
+        String type = "Map<Long, Map<Long, Map<Long, Map<Long, Long>>>>";
+        Entry row = rowWith(type, "{\"1\":{\"1\":{\"1\":{\"1\":1}}}}");
+
+        assertThat(obstacles(row, "int id, long credit"))
+                .singleElement()
+                .asString()
+                .contains("too deep to tell");
+        assertThat(obstacles(row, "int id, " + type + " credit")).isEmpty();
+        assertThat(obstacles(row, "int id")).isEmpty();
     }
 
     @Test
@@ -65,6 +81,13 @@ class UnrecordedTypesTest {
 
         PastTypes.note(state, next.program());
         assertThat(obstacles(next, letter)).isEmpty();
+    }
+
+    private static Entry rowWith(String type, String value) throws InvalidApplication {
+        Shard writer = shardOf(bank("int id, " + type + " credit"));
+        TableType table = writer.service().tables().getFirst();
+        Object account = table.value().fromJson(("{\"id\":1,\"credit\":" + value + "}").getBytes(UTF_8));
+        return new Entry(Tables.keyOf(writer, table, 1), table.value().toBytes(account));
     }
 
     private List<String> obstacles(Entry row, String fields) throws InvalidApplication {
