@@ -6,8 +6,10 @@ import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
@@ -114,7 +116,17 @@ final class Arrivals {
         if (parcel.last()) {
             node.counters().increment(Counter.SHARDS_TAKEN_OVER);
             edit.raiseIds(parcel.ids());
+            raiseTime(parcel, edit.state());
             edit.place(Homes.of(edit.state()).with(move.shard(), new Homes.Home(node.group(), move.epoch())));
+        }
+    }
+
+    /** The shard's next update must not be told an earlier time than its last. */
+    private static void raiseTime(MoveNote.Parcel parcel, WritableRows state) {
+        Skew skew = Skew.of(state.get(Skew.key()));
+        Skew raised = skew.noEarlierThan(parcel.timeMicros(), parcel.to().stamp());
+        if (!raised.equals(skew)) {
+            state.put(Skew.key(), raised.toBytes());
         }
     }
 

@@ -1,9 +1,11 @@
 package dev.stillframe.core.across.move;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.frame.Hold;
 import dev.stillframe.core.runtime.frame.Leaders;
@@ -154,6 +156,8 @@ final class Departures {
         }
         boolean frozen = move.phase() == Move.Phase.FROZEN;
         long ids = ledger.certified().header().tally().ids();
+        long timeMicros = Skew.of(ledger.certified().state().get(Skew.key()))
+                .timeAt(ledger.certified().stamp());
         tell(
                 move.peer(),
                 new MoveNote.Parcel(
@@ -164,7 +168,8 @@ final class Departures {
                         copy.changes(),
                         frozen,
                         frozen && copy.isWhole(),
-                        ids));
+                        ids,
+                        node.topology().version() < Version.THIRD ? 0 : timeMicros));
         if (!frozen && from.next() == null && copy.isWhole()) {
             steps.from(move, 0, edit -> move.in(Move.Phase.FROZEN).store(edit.state()));
         }

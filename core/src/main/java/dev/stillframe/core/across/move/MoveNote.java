@@ -26,9 +26,18 @@ public sealed interface MoveNote extends LinkMessage {
      * @param frozen whether the source can no longer give up
      * @param last whether the target then has all that there will ever be
      * @param ids how many ids the source has handed out
+     * @param timeMicros the latest time that the source has told, or 0 under cluster version 2
      */
     record Parcel(
-            String shard, long id, Bookmark from, Bookmark to, Changes changes, boolean frozen, boolean last, long ids)
+            String shard,
+            long id,
+            Bookmark from,
+            Bookmark to,
+            Changes changes,
+            boolean frozen,
+            boolean last,
+            long ids,
+            long timeMicros)
             implements MoveNote {}
 
     /** The source has forgotten what has changed since a bookmark. */
@@ -46,12 +55,13 @@ public sealed interface MoveNote extends LinkMessage {
     record Whereabouts(int group, Homes homes, long stamp, boolean waiting, boolean asking) implements MoveNote {}
 
     static MoveNote read(Decoder in) {
-        return switch (in.below(7)) {
+        int kind = in.below(8);
+        return switch (kind) {
             case 0 -> new Offer(Move.read(in), Deployment.of(in.bytes()));
             case 1 -> new Arrival(Move.read(in), in.i64());
             case 2 -> new Decline(in.string(), in.i64(), in.string());
             // The batch's array is used again, so the changes need their own.
-            case 3 ->
+            case 3, 7 ->
                 new Parcel(
                         in.string(),
                         in.i64(),
@@ -60,7 +70,8 @@ public sealed interface MoveNote extends LinkMessage {
                         Changes.read(new Decoder(in.bytes())),
                         in.bool(),
                         in.bool(),
-                        in.varint());
+                        in.varint(),
+                        kind == 7 ? in.i64() : 0);
             case 4 -> new Restart(in.string(), in.i64(), Bookmark.read(in));
             case 5 -> new Gone(in.string(), in.i64(), in.i64());
             default -> new Whereabouts(in.below(Topology.MOST_GROUPS), Homes.read(in), in.i64(), in.bool(), in.bool());
@@ -83,9 +94,14 @@ public sealed interface MoveNote extends LinkMessage {
             case Parcel parcel -> {
                 parcel.to()
                         .write(parcel.from()
-                                .write(out.u8(3).string(parcel.shard()).i64(parcel.id())));
+                                .write(out.u8(parcel.timeMicros() == 0 ? 3 : 7)
+                                        .string(parcel.shard())
+                                        .i64(parcel.id())));
                 out.bytes(parcel.changes().write(new Encoder()).toBytes());
                 out.bool(parcel.frozen()).bool(parcel.last()).varint(parcel.ids());
+                if (parcel.timeMicros() != 0) {
+                    out.i64(parcel.timeMicros());
+                }
             }
             case Restart restart ->
                 restart.lost().write(out.u8(4).string(restart.shard()).i64(restart.id()));

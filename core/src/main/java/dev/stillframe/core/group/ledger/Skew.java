@@ -41,6 +41,12 @@ public record Skew(long micros, long floorMicros) {
         return Math.max(floorMicros, stamp + micros);
     }
 
+    /** The skew that stands still at a time which another group has told, unless that is far ahead of a stamp's. */
+    public Skew noEarlierThan(long toldMicros, long stamp) {
+        long aheadMicros = toldMicros - timeAt(stamp);
+        return aheadMicros > 0 && aheadMicros <= LONGEST_STANDSTILL_MICROS ? new Skew(micros, toldMicros) : this;
+    }
+
     /** The skew from a stamp on, given the right time at that stamp. */
     public Skew correctedTo(long stamp, long rightMicros) {
         long errorMicros = stamp + micros - rightMicros;

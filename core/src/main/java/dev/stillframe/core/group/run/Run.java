@@ -52,8 +52,8 @@ public abstract class Run {
         raised = null;
     }
 
-    /** Starts a call. */
-    protected abstract Pending<?> start(Shard callee, ServiceMethod read, @Nullable Object argument);
+    /** Starts a call. {@code byNumber} says that its shard was not picked by its argument. */
+    protected abstract Pending<?> start(Shard callee, ServiceMethod read, @Nullable Object argument, boolean byNumber);
 
     /** Hears that the calls up to {@link #release} are of one method, and may begin together. */
     protected void gather() {}
@@ -87,12 +87,12 @@ public abstract class Run {
 
     public final <A, R> Pending<R> ask(ReadMethod<A, R> read, A argument) {
         ServiceMethod target = ServiceMethod.of(read);
-        return cast(start(Callees.byKey(shard, target, argument), target, argument));
+        return cast(start(Callees.byKey(shard, target, argument), target, argument, false));
     }
 
     public final <A, R> Pending<R> askShard(int index, ReadMethod<A, R> read, A argument) {
         ServiceMethod target = ServiceMethod.of(read);
-        return cast(start(Callees.byIndex(shard, target, index, argument), target, argument));
+        return cast(start(Callees.byIndex(shard, target, index, argument), target, argument, true));
     }
 
     public final <A, R> Pending<List<R>> askEach(ReadMethod<A, R> read, List<? extends A> arguments) {
@@ -112,7 +112,7 @@ public abstract class Run {
         ServiceMethod target = ServiceMethod.of(read);
         List<Pending<?>> calls = new ArrayList<>();
         for (Shard callee : shard.placement().shardsOf(target.service())) {
-            calls.add(start(callee, target, argument));
+            calls.add(start(callee, target, argument, true));
         }
         return cast(join(calls));
     }

@@ -52,10 +52,11 @@ final class CallTree {
             int depth,
             Shard shard,
             ServiceMethod method,
-            @Nullable Object argument) {
+            @Nullable Object argument,
+            boolean byNumber) {
         Call call = groups.runs(shard)
                 ? new Call(asker, caller, shard, method, argument)
-                : translate(asker, caller, new Invocation(shard, method, argument));
+                : translate(asker, caller, new Invocation(shard, method, argument), byNumber);
         if (call == null) {
             return null;
         }
@@ -187,8 +188,9 @@ final class CallTree {
     }
 
     /** A call into a group that runs another release, as during an upgrade, or has given the shard away. Values cross as bytes. */
-    private @Nullable Call translate(Call.@Nullable Asker asker, @Nullable Call caller, Invocation asked) {
-        Question question = Question.of(asked, host.limits);
+    private @Nullable Call translate(
+            Call.@Nullable Asker asker, @Nullable Call caller, Invocation asked, boolean byNumber) {
+        Question question = Question.of(asked, host.limits, byNumber);
         try {
             Invocation placed = decode(
                     question::toString, () -> groups.place(asked, catalog -> question.bind(catalog, host.limits)));

@@ -194,7 +194,7 @@ public final class Chain {
         int depth = 1 + state.terms.trail().hops().size();
         try {
             Invocation placed = tree.decode(this::path, this::bindFirst);
-            root = tree.add(null, null, depth, placed.shard(), placed.method(), placed.argument());
+            root = tree.add(null, null, depth, placed.shard(), placed.method(), placed.argument(), false);
         } catch (Refusal e) {
             state.refuse(e.failure());
         }

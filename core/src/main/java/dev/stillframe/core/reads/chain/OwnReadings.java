@@ -25,23 +25,25 @@ public final class OwnReadings {
     }
 
     public void add(Reading reading) {
-        if (reading.range().from().length == 0 || bytes > MOST_BYTES) {
+        if (isOfAnyRow(reading) || bytes > MOST_BYTES) {
             addAnyIn(reading.group());
         } else if (!reading.range().isEmpty() && readings.add(reading)) {
             bytes += reading.bytes() + Range.ROW_OVERHEAD_BYTES;
         }
     }
 
+    private static boolean isOfAnyRow(Reading reading) {
+        return reading.range().from().length == 0;
+    }
+
     public List<Reading> toList() {
         return List.copyOf(readings);
     }
 
+    /** In whichever group they were read: during a move two have the shard, under the same keys. */
     public List<Range> rangesIn(Shard shard) {
-        if (!readings.contains(new Reading(shard.group(), ANY_ROW))) {
-            return readings.stream()
-                    .filter(reading -> reading.group() == shard.group())
-                    .map(Reading::range)
-                    .toList();
+        if (readings.stream().noneMatch(OwnReadings::isOfAnyRow)) {
+            return readings.stream().map(Reading::range).toList();
         }
         return shard.service().tables().stream()
                 .map(table -> new Encoder(Long.BYTES).i64(shard.prefixOf(table)).toBytes())

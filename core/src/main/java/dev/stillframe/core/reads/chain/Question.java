@@ -19,19 +19,31 @@ import org.jspecify.annotations.Nullable;
  * A call of a read, in a form that can be sent, and compared with another.
  *
  * @param shards how many the caller takes the service to have
+ * @param byNumber whether the caller chose the shard itself, as {@code askAll} does, so that no other may answer for it
  */
-public record Question(String shard, String method, byte[] argument, int shards) {
+public record Question(String shard, String method, byte[] argument, int shards, boolean byNumber) {
+    /** Added to the number of shards as it is sent, from cluster version 3 on. */
+    private static final int BY_NUMBER = 1 << 30;
+
     /** A step of a path, which is only compared. */
     public Question(String shard, String method, byte[] argument) {
-        this(shard, method, argument, 0);
+        this(shard, method, argument, 0, false);
     }
 
     public static Question read(Decoder in) {
-        return new Question(in.string(), in.string(), in.bytes(), in.below(Integer.MAX_VALUE));
+        String shard = in.string();
+        String method = in.string();
+        byte[] argument = in.bytes();
+        int shards = in.below(Integer.MAX_VALUE);
+        return new Question(shard, method, argument, shards % BY_NUMBER, shards >= BY_NUMBER);
     }
 
     /** This runs the accessors of the argument's records, and throws what they do. */
     static Question of(Invocation call, Limits limits) {
+        return of(call, limits, false);
+    }
+
+    static Question of(Invocation call, Limits limits, boolean byNumber) {
         byte[] argument = call.shard()
                 .program()
                 .metered(
@@ -41,16 +53,16 @@ public record Question(String shard, String method, byte[] argument, int shards)
                 call.shard().name(),
                 call.method().name(),
                 argument,
-                call.shard().count());
+                call.shard().count(),
+                byNumber);
     }
 
     public void write(Encoder out) {
-        out.string(shard).string(method).bytes(argument).varint(shards);
+        out.string(shard).string(method).bytes(argument).varint(byNumber ? shards + BY_NUMBER : shards);
     }
 
     public Invocation bind(Catalog catalog, Limits limits) throws Refusal {
         // While a service is resharded, a caller and its callee may disagree about which shards there are.
-
         Shard callee;
         ServiceMethod read;
         try {
@@ -74,7 +86,9 @@ public record Question(String shard, String method, byte[] argument, int shards)
     }
 
     private boolean wasPickedByKey(ServiceMethod read, @Nullable Object value) {
-        return shards > 0 && shard.equals(Shard.nameOf(read.service().name(), read.shardOf(value, shards)));
+        return !byNumber
+                && shards > 0
+                && shard.equals(Shard.nameOf(read.service().name(), read.shardOf(value, shards)));
     }
 
     @Override
@@ -82,6 +96,7 @@ public record Question(String shard, String method, byte[] argument, int shards)
         return other instanceof Question that
                 && shard.equals(that.shard)
                 && method.equals(that.method)
+                && byNumber == that.byNumber
                 && Arrays.equals(argument, that.argument);
     }
 

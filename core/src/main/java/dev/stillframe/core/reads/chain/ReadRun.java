@@ -268,7 +268,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
     }
 
     @Override
-    protected Pending<?> start(Shard callee, ServiceMethod read, @Nullable Object argument) {
+    protected Pending<?> start(Shard callee, ServiceMethod read, @Nullable Object argument, boolean byNumber) {
         Object admitted = read.argument().passesAsItIs(argument, host.mostValueBytes)
                 ? argument
                 : admit(read.argument(), argument);
@@ -278,7 +278,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
             lastCallee = earlier;
             return earlier;
         }
-        Call made = chain.isRunning() ? tree.add(this, call, depth + 1, callee, read, admitted) : null;
+        Call made = chain.isRunning() ? tree.add(this, call, depth + 1, callee, read, admitted, byNumber) : null;
         if (made == null) {
             halt();
             return this::halt;

@@ -294,8 +294,13 @@ final class UpdateRun extends Run implements Update {
     }
 
     @Override
-    protected Pending<?> start(Shard callee, ServiceMethod read, @Nullable Object argument) {
-        Question question = new Question(callee.name(), read.name(), encode(read.argument(), argument), callee.count());
+    protected Pending<?> start(Shard callee, ServiceMethod read, @Nullable Object argument, boolean byNumber) {
+        Question question = new Question(
+                callee.name(),
+                read.name(),
+                encode(read.argument(), argument),
+                callee.count(),
+                byNumber && regime.version() >= Version.THIRD);
         if (++asked > limits.get(Limit.SUB_READS)) {
             refusal = Budget.over(Limit.SUB_READS, limits, path());
         }
