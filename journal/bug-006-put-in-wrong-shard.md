@@ -16,19 +16,27 @@ A table can declare its shard key, and a `put` of another key's row then throws 
 nothing as they were, and the script still found 247 rows. So `KeyedLookups` reads the code: if every read of a table is a `get`
 with the shard key of the method that makes it, a row in any other shard provably cannot be found, and its `put` is refused.
 
-A table that declares nothing and is also scanned, or read by another key, is not checked. Its rows may be meant to lie where they
-are put, as an index's are, and a refusal would break right programs.
+That missed the tables that are scanned, or whose key is a record. `KeyTracer` now follows the shard key through variables, into
+records and into scans. If every read fixes one part of the key to the method's shard key, the table is held to that part. So it is
+with a `get`, a `scanPrefix`, a scan between two keys that begin with the shard key, and one from a number to the next.
+
+A table that declares nothing, and that some code reads beyond its shard key, is not checked. That code can find a row in any shard,
+so the rows may be meant to lie where they are put, as an index's are, and a refusal would break right programs. Nor is one whose
+reads lie in a helper, or whose table is passed around.
 
 ## Test
 
 `UnfindableRowsTest.aRowThatNoMethodCouldFindIsRefused` was seen to fail without the check in `UpdateRun.put`.
-`aRowThatSomeCodeMayFindIsPutAsBefore` holds six ways of reading that must not be refused. For declared tables, the scenarios in
+`aRowThatSomeCodeMayFindIsPutAsBefore` holds six ways of reading that must not be refused. The five cases of
+`ScannedRowsTest.aRowThatNoScanCouldFindIsRefused` were seen to fail before `KeyTracer`, and twelve more must not be refused. Two tests of
+`RowOwnerTest` store stray rows on purpose, so their program has gained an open scan. For declared tables, the scenarios in
 `RowOwnerTest` were seen to fail with the planted bugs "An update may put the rows of other keys in its shard" and "An update with
 no shard key may put any row".
 
 ## Scripts
 
 `bulk-load-misplaces-rows` failed with declarations alone, and now passes by a refusal that names the table. It has no control.
+`scanned-table-misplaces-rows` passes by the same refusal.
 
 ## Cost
 

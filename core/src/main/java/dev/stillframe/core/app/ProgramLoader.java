@@ -17,6 +17,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a jar into a {@link Program}, in stages that each report every problem they find. */
 final class ProgramLoader {
@@ -168,7 +170,7 @@ final class ProgramLoader {
                         table,
                         codecs.keyOf(table.keyType()),
                         codecs.of(table.valueType()),
-                        isOnlyFoundByShardKey(declaration, table));
+                        partFoundByShardKey(declaration, table));
                 own.add(tableType);
                 TableType earlier = tables.put(table, tableType);
                 if (earlier != null) {
@@ -185,19 +187,31 @@ final class ProgramLoader {
         return own;
     }
 
-    /** Whether the code reads a table, and only ever by the shard key of the method that does. */
+    /**
+     * The field of a table's key that is the method's shard key wherever the code reads the table. Empty for the whole key, and
+     * null if there is none, or no read.
+     */
     @SuppressWarnings("ReferenceEquality")
-    private boolean isOnlyFoundByShardKey(Declaration declaration, Table<?, ?> table) {
+    private @Nullable String partFoundByShardKey(Declaration declaration, Table<?, ?> table) {
         List<Field> fields = Arrays.stream(declaration.type().getDeclaredFields())
                 .filter(field -> field.getType() == Table.class
                         && Modifier.isStatic(field.getModifiers())
                         && read(field) == table)
                 .toList();
         List<KeyedLookups.Lookup> lookups = fields.size() == 1 ? sandbox.lookupsOf(fields.getFirst()) : List.of();
-        return !lookups.isEmpty()
-                && lookups.stream()
-                        .allMatch(lookup -> declaration.methods().stream()
-                                .anyMatch(method -> method.isKeyedAs(lookup, table.keyType())));
+        List<RecordComponent> components = RowOwner.fieldsOf(table.keyType());
+        for (int place = KeyedLookups.WHOLE; place < components.size() && !lookups.isEmpty(); place++) {
+            int part = place;
+            Class<?> type = part == KeyedLookups.WHOLE
+                    ? table.keyType()
+                    : components.get(part).getType();
+            if (lookups.stream()
+                    .allMatch(lookup ->
+                            declaration.methods().stream().anyMatch(method -> method.isKeyedAs(lookup, part, type)))) {
+                return part == KeyedLookups.WHOLE ? "" : components.get(part).getName();
+            }
+        }
+        return null;
     }
 
     @SuppressWarnings("ReferenceEquality") // Two fields may hold one table.

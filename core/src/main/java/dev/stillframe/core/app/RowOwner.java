@@ -1,6 +1,5 @@
 package dev.stillframe.core.app;
 
-import dev.stillframe.api.Table;
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.UnsupportedTypeException;
@@ -43,25 +42,15 @@ public final class RowOwner {
      * @throws IllegalArgumentException if its key has no such field
      */
     static @Nullable RowOwner of(TableType table) throws UnsupportedTypeException {
-        Table<?, ?> declared = table.declared;
-        String field = declared.shardKey().orElse(null);
-        if (field == null) {
-            return null;
-        }
-        Class<?> type = field.isEmpty() ? declared.keyType() : typeOf(field, declared.keyType());
-        return table.service().isSharded()
-                ? new RowOwner(table, field, type, table.service().program().codecs())
-                : null;
+        String field = table.declared.shardKey().orElse(null);
+        return field == null ? null : by(field, table);
     }
 
-    /** As if the table were declared as sharded by its key. Null if its service has no shards. */
-    static @Nullable RowOwner byKey(TableType table) throws UnsupportedTypeException {
+    /** As if the table were declared as sharded by a field of its key, or by all if that is empty. Null if its service has no shards. */
+    static @Nullable RowOwner by(String field, TableType table) throws UnsupportedTypeException {
+        Class<?> type = field.isEmpty() ? table.declared.keyType() : typeOf(field, table.declared.keyType());
         return table.service().isSharded()
-                ? new RowOwner(
-                        table,
-                        "",
-                        table.declared.keyType(),
-                        table.service().program().codecs())
+                ? new RowOwner(table, field, type, table.service().program().codecs())
                 : null;
     }
 
@@ -109,7 +98,7 @@ public final class RowOwner {
         }
     }
 
-    private static List<RecordComponent> fieldsOf(Class<?> key) {
+    static List<RecordComponent> fieldsOf(Class<?> key) {
         return key.isRecord() ? Arrays.asList(key.getRecordComponents()) : List.of();
     }
 

@@ -86,7 +86,7 @@ record Signature(Method method, Kind kind) {
     }
 
     /** Whether a lookup is this method's, and gives a table with keys of this type the method's shard key. */
-    boolean isKeyedAs(KeyedLookups.Lookup lookup, Class<?> tableKey) {
+    boolean isKeyedAs(KeyedLookups.Lookup lookup, int part, Class<?> partType) {
         Class<?> key = keyType();
         RecordComponent component = keyComponent();
         return key != null
@@ -95,10 +95,11 @@ record Signature(Method method, Kind kind) {
                 && lookup.descriptor()
                         .equals(MethodType.methodType(method.getReturnType(), method.getParameterTypes())
                                 .descriptorString())
-                && lookup.accessor().equals(component == null ? "" : component.getName())
+                && (component == null ? "" : component.getName())
+                        .equals(lookup.accessors().get(part))
                 && MethodType.methodType(key)
                         .wrap()
-                        .equals(MethodType.methodType(tableKey).wrap());
+                        .equals(MethodType.methodType(partType).wrap());
     }
 
     private boolean argumentIsKey() {

@@ -17,13 +17,7 @@ public final class TableType {
     private final @Nullable RowOwner owner;
     private final @Nullable RowOwner finder;
 
-    TableType(
-            ServiceType service,
-            int index,
-            Table<?, ?> declared,
-            KeyCodec key,
-            Codec value,
-            boolean onlyFoundByShardKey)
+    TableType(ServiceType service, int index, Table<?, ?> declared, KeyCodec key, Codec value, @Nullable String foundBy)
             throws UnsupportedTypeException {
         this.service = service;
         this.index = index;
@@ -32,7 +26,7 @@ public final class TableType {
         this.key = key;
         this.value = value;
         this.owner = RowOwner.of(this);
-        this.finder = onlyFoundByShardKey && !saysWhoseItsRowsAre() ? RowOwner.byKey(this) : null;
+        this.finder = foundBy != null && !saysWhoseItsRowsAre() ? RowOwner.by(foundBy, this) : null;
     }
 
     public String name() {

@@ -32,6 +32,7 @@ class RowOwnerTest {
                 @Exposed public static void here(Update cx, String tenant) { cx.put(BILLS, new Id(tenant, "EUR", 0), true); }
                 @Exposed public static void clear(Update cx, String tenant) { cx.delete(BILLS, new Id(tenant, "EUR", 0)); }
                 @Exposed public static int rows(Read cx, @ShardKey String tenant) { return cx.scanPrefix(BILLS, 100, tenant).size(); }
+                @Exposed public static int all(Read cx) { return cx.scan(BILLS, null, null, 100).size(); }
             }
             """;
 
