@@ -28,5 +28,5 @@ that called the renaming of such a read safe.
 
 ## Cost
 
-Renaming a read that only its own service calls takes two deployments, as for any other read. If 0.2.0 let such a read change its
-types, a rollback across that change is now refused.
+Renaming a read that only its own service calls takes two deployments, as for any other read. A rollback is spared
+where that is safe ([bug 173](bug-173-upgrade-ends-rollback.md)).

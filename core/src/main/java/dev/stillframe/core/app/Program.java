@@ -5,6 +5,7 @@ import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.Evolution;
 import dev.stillframe.core.sandbox.Cancellations;
 import dev.stillframe.core.sandbox.Meter;
+import dev.stillframe.core.sandbox.OutsideCalls;
 import dev.stillframe.core.sandbox.Sandbox;
 import dev.stillframe.core.sandbox.ShardNumbers;
 import java.lang.reflect.RecordComponent;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -178,7 +180,28 @@ public final class Program {
      * @param fenced whether the cluster will make sure that no row or queued message needs what this version lacks
      */
     public List<String> incompatibilities(Program deployed, boolean rollback, boolean fenced) {
-        return Upgrade.obstacles(deployed, this, rollback, fenced);
+        return Upgrade.obstacles(deployed, this, rollback, fenced, Set.of());
+    }
+
+    /** The same of a rollback, which may also change the reads that never meet the other version, as release 0.2.0 let them. */
+    public List<String> obstaclesToReturn(byte[] jar, Program deployed, byte[] deployedJar, boolean fenced) {
+        if (incompatibilities(deployed, true, fenced).isEmpty()) {
+            return List.of();
+        }
+        Set<ServiceMethod> local =
+                Stream.concat(localReads(jar), deployed.localReads(deployedJar)).collect(Collectors.toSet());
+        return Upgrade.obstacles(deployed, this, true, fenced, local);
+    }
+
+    /** Those that only the reads of their own service call, if that has one shard. A frame has one version of it. */
+    private Stream<ServiceMethod> localReads(byte[] jar) {
+        return services.stream().filter(service -> !service.isSharded()).flatMap(service -> {
+            Set<String> called = OutsideCalls.to(jar, classOf(service)).stream()
+                    .map(ServiceMethod::nameOf)
+                    .collect(Collectors.toSet());
+            return service.methods().stream()
+                    .filter(method -> method.kind() == ServiceMethod.Kind.READ && !called.contains(method.name()));
+        });
     }
 
     /** The tags of the fields that another version has in its tables and messages, and this one would skip. */

@@ -89,7 +89,11 @@ public final class ServiceMethod {
 
     /** A method's name in URLs and logs: {@code addToCart} is {@code add_to_cart}. */
     public static String nameOf(Method method) {
-        return WORD_START.matcher(method.getName()).replaceAll("_").toLowerCase(Locale.ROOT);
+        return nameOf(method.getName());
+    }
+
+    static String nameOf(String inJava) {
+        return WORD_START.matcher(inJava).replaceAll("_").toLowerCase(Locale.ROOT);
     }
 
     /** The method that a {@code ReadMethod}, {@code UpdateMethod}, {@code UpdateAction} or {@code Callback} names. */

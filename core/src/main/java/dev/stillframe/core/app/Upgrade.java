@@ -5,6 +5,7 @@ import dev.stillframe.core.codec.Evolution;
 import dev.stillframe.core.codec.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +28,18 @@ final class Upgrade {
 
     private final boolean fenced;
 
-    private Upgrade(boolean rollback, boolean fenced) {
+    /** Of both versions, the methods that no call from the other can reach. */
+    private final Set<ServiceMethod> local;
+
+    private Upgrade(boolean rollback, boolean fenced, Set<ServiceMethod> local) {
+        this.local = local;
         this.fenced = fenced;
         this.rollback = rollback;
     }
 
-    static List<String> obstacles(Program deployed, Program next, boolean rollback, boolean fenced) {
-        var upgrade = new Upgrade(rollback, fenced);
+    static List<String> obstacles(
+            Program deployed, Program next, boolean rollback, boolean fenced, Set<ServiceMethod> local) {
+        var upgrade = new Upgrade(rollback, fenced, local);
         List<String> order = next.services().stream().map(ServiceType::name).toList();
         for (int place = 0; place < deployed.services().size(); place++) {
             ServiceType old = deployed.services().get(place);
@@ -96,7 +102,7 @@ final class Upgrade {
                     "has a constructor that makes another shard key of the same argument, so a retry or a message would"
                             + " miss the shard of the first call; add a method with a new name");
         }
-        if (!old.isLinked() && !next.isLinked()) {
+        if ((!old.isLinked() && !next.isLinked()) || (local.contains(old) && local.contains(next))) {
             return;
         }
         if (old.kind() != next.kind()) {
