@@ -75,9 +75,10 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
     @Nullable
     MethodInsnNode callThatTakes(FieldInsnNode field) {
         var value = new Pushed(field);
-        List<MethodInsnNode> takers = calls.keySet().stream()
-                .filter(call -> calls.get(call).size() > 1
-                        && value.equals(calls.get(call).get(1).source()))
+        List<MethodInsnNode> takers = calls.entrySet().stream()
+                .filter(call -> call.getValue().size() > 1
+                        && value.equals(call.getValue().get(1).source()))
+                .map(Map.Entry::getKey)
                 .toList();
         return takers.size() == 1 && !escaped.contains(value) ? takers.getFirst() : null;
     }
