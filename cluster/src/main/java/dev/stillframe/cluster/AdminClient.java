@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -116,9 +117,9 @@ public final class AdminClient implements AutoCloseable {
         return nodes;
     }
 
-    /** A ready node, for a command that goes through the file's groups, and would miss any that it lacks. */
+    /** A node for a command that goes through the file's groups, and would miss any that it lacks. */
     int readyForEveryGroup() {
-        int node = anyReady(config.members()).node();
+        int node = anyReadyOr(NodeStatus::leadsApart).node();
         requireCurrent(List.of(status(node)));
         return node;
     }
@@ -169,20 +170,21 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public JsonNode deploy(byte[] jar, int spread) throws IOException {
-        int node = deployer().node();
+        int node = anyReadyOr(status -> status.cannotLoadAnApplication() || status.leadsApart())
+                .node();
         HttpRequest.Builder request = request(
                         node, "/v1/admin/deploy" + (spread == Release.SAME_SPREAD ? "" : "?spread=" + spread))
                 .POST(BodyPublishers.ofByteArray(jar));
         return JSON.readTree(succeed(node, request, DEPLOY_TIMEOUT));
     }
 
-    /** A node that cannot load an application is not ready, but takes its fix. */
-    private Member deployer() {
+    /** A node that cannot load an application, or whose group is apart, is not ready, but takes what mends that. */
+    private Member anyReadyOr(Predicate<NodeStatus> willDo) {
         try {
             return anyReady(config.members());
         } catch (ClusterException none) {
             return status().stream()
-                    .filter(NodeStatus::cannotLoadAnApplication)
+                    .filter(willDo)
                     .findFirst()
                     .orElseThrow(() -> none)
                     .member();
