@@ -16,8 +16,8 @@ import java.util.Objects;
  * Whose data a data folder holds, and the topology that it was first written under. Later epochs are in the roster
  * beside it.
  *
- * <p>It is kept under two names. That of {@link #NAME} is written only by a node, and the other names the cluster and the node.
- * So a new cluster's folder that is copied over old data replaces neither, and the mix shows.
+ * <p>It is kept under two names: one from the start, and one that only a node writes. In a folder that was issued with its data,
+ * both name the cluster and the node. So a copy of it over old data replaces none of that data's, and the mix shows.
  *
  * @param cluster a fingerprint of the cluster's secret
  * @param inferred whether the data is older than this file, which then took the cluster file's word
@@ -74,12 +74,13 @@ public record Identity(
         if (marks.isEmpty()) {
             return false;
         }
-        if (!marks.contains(NAME) && files.contains(Vote.FILE)) {
-            throw new ClusterException(folder.data() + " has been used, but has no " + NAME
+        String used = marks.contains(NAME) ? NAME : told.usedName();
+        if (!marks.contains(used) && files.contains(Vote.FILE)) {
+            throw new ClusterException(folder.data() + " has been used, but has no " + NAME + " or " + used
                     + ", so a new folder may have been copied over another cluster's data. " + START_AFRESH
-                    + ". If it has only lost that file, copy " + told.ownName() + " to that name");
+                    + ". If it has only lost that file, copy " + told.ownName() + " to the second name");
         }
-        for (String name : List.of(NAME, told.ownName())) {
+        for (String name : List.of(used, told.ownName())) {
             if (!marks.contains(name)) {
                 read(data, marks.getFirst()).write(data, name);
             }
@@ -89,7 +90,8 @@ public record Identity(
 
     /** The replicas that each group had when the node's data was first written, or 0 if it does not say. */
     public static int firstReplicas(DataFolder data) throws IOException {
-        return data.list().contains(NAME) ? read(data, NAME).replicas : 0;
+        List<String> marks = data.list().stream().filter(Identity::isMark).toList();
+        return marks.isEmpty() ? 0 : read(data, marks.contains(NAME) ? NAME : marks.getFirst()).replicas;
     }
 
     public static boolean isMark(String file) {
@@ -111,6 +113,10 @@ public record Identity(
 
     private String ownName() {
         return "identity-" + cluster + "-" + node + ".toml";
+    }
+
+    private String usedName() {
+        return "identity-" + cluster + "-" + node + "-used.toml";
     }
 
     /** Release 0.2.0 refuses a file that names a version. */

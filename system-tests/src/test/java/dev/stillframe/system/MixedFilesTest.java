@@ -64,6 +64,18 @@ class MixedFilesTest {
     }
 
     @Test
+    void soIsOneThatHasAlreadyRunOverTheDataOfTheLastRelease() throws IOException {
+        Path tried = dir.resolve("tried");
+        LocalCluster.start(TestCluster.plan(2, 1).create(tried), TestCluster.OPTIONS)
+                .close();
+        Path hosts = copyOf("798790a");
+
+        copyOver(tried, hosts);
+
+        assertThat(refusalOf(hosts.resolve("g0-r0"))).contains("another cluster", "Move data/ away");
+    }
+
+    @Test
     void aHandEditOfTheVotesOrTheVersionIsRefused() throws IOException {
         Path folder = TestCluster.plan(1, 3).create(dir.resolve("cluster")).path();
         Path file = folder.resolve(ClusterFile.NAME);
