@@ -74,6 +74,10 @@ final class Campaign implements Role {
 
     /** Whether the voters that back it may lack a committed entry. Empty disks that found a group have lost none. */
     boolean mayLoseEntries() {
+        if (member.hasHadLeader && member.entries.lastTerm() == 0) {
+            // It founds the group a second time.
+            return true;
+        }
         Quorum backers = backers();
         boolean founds = member.entries.lastIndex() == 0 && backers.isEveryone() && backers.isAllBlank();
         return !founds && (waiver.isActive() || backers.mayHaveForgotten());

@@ -269,6 +269,7 @@ public final class Raft {
 
     /** Hears of a term from outside the group. After a forced election, no replica may remember that it was used. */
     public void hearOfTerm(long term) {
+        member.hasHadLeader |= term > 0;
         if (term > term() && (isLeader() || leader() < 0)) {
             member.readClock();
             election.observeTerm(term);

@@ -34,6 +34,9 @@ final class RaftMember {
     /** Whether entries are expected to follow one another closely. */
     boolean busy;
 
+    /** Whether it has heard of any leader of its group. */
+    boolean hasHadLeader;
+
     private boolean abstaining;
     private long nonce;
     private boolean joined;
