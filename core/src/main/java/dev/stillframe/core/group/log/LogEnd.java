@@ -8,7 +8,8 @@ import java.util.Optional;
 
 /**
  * How far the log is known to have been synced, which tells a log that has lost its end from one with a torn write. It is
- * written after each sync and never synced itself, so after a loss of power it may say too little, but never too much.
+ * written after each sync. Only a group's sole voter syncs it too, so elsewhere a loss of power may leave it saying too
+ * little, but never too much.
  */
 record LogEnd(long segment, long salt, long size) {
     /** It sorts before the segments, so that a copy which goes by name takes it first. */

@@ -31,6 +31,7 @@ final class Segments implements Closeable {
     private final NavigableMap<Long, Long> starts = new TreeMap<>();
 
     private final DiskFile end;
+    private boolean syncsEnd;
     private Segment newest;
     private long newestNumber;
 
@@ -84,6 +85,13 @@ final class Segments implements Closeable {
         return segments;
     }
 
+    /** For a log with no copy elsewhere, where damage to its last batch must not pass for a torn write. */
+    void syncEnd() throws IOException {
+        syncsEnd = true;
+        end.sync();
+        disk.syncFolder();
+    }
+
     /** Makes a slice durable, in a new segment if the newest has reached {@code segmentBytes}. */
     void append(Slice slice, long segmentBytes) throws IOException {
         if (newest.size() >= segmentBytes) {
@@ -95,6 +103,9 @@ final class Segments implements Closeable {
         }
         newest.append(slice);
         newest.end(newestNumber).write(end);
+        if (syncsEnd) {
+            end.sync();
+        }
         starts.putIfAbsent(newestNumber, slice.previousIndex());
     }
 

@@ -196,6 +196,20 @@ class LogTest {
     }
 
     @Test
+    void aReplicaThatIsAloneKnowsItsLastBatchAfterAPowerCut() throws IOException {
+        alone = true;
+        for (int seed = 0; seed < 20; seed++) {
+            disk = new MemoryDisk();
+            Log.format(disk, 0, 0);
+            write(3);
+            disk.crash(new SplittableRandom(seed));
+            flip("entry 3");
+
+            assertThatThrownBy(this::open).as("seed %d", seed).hasMessageContaining("beyond height 2");
+        }
+    }
+
+    @Test
     void aBadBatchBeforeAGoodOneIsDamage() throws IOException {
         write(3);
         flip("entry 2");
