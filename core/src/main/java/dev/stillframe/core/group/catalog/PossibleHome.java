@@ -4,9 +4,13 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +24,38 @@ public record PossibleHome(int group, String shard) {
 
     /** The name of a shard that may lie in the group, if there is one. */
     public static @Nullable String anyShardIn(Rows state, int group) {
-        return StateKeys.under(state, keysOf(group).toBytes(), 1).stream()
-                .map(row -> new String(row.value(), StandardCharsets.UTF_8))
-                .findAny()
+        Homes homes = Homes.of(state);
+        return all(state).stream()
+                .filter(home -> home.leadsTo(group, homes))
+                .map(PossibleHome::shard)
+                .findFirst()
                 .orElse(null);
+    }
+
+    /** Forgets those that this group's own catalog now tells of. */
+    public static void settle(WritableRows state, Placement activated) {
+        Map<String, Integer> groups = activated.shards().collect(Collectors.toMap(Shard::name, Shard::group));
+        for (PossibleHome home : all(state)) {
+            Integer group = groups.get(home.shard);
+            if (group != null && home.leadsTo(group, activated.homes())) {
+                home.forget(state);
+            }
+        }
+    }
+
+    /** The groups that run the shard may have moved it since. */
+    private boolean leadsTo(int other, Homes homes) {
+        return other == group || other == homes.groupOf(shard, group);
+    }
+
+    /** The row with the space's bare key is the {@link Reservation}. */
+    private static List<PossibleHome> all(Rows state) {
+        byte[] space = StateKeys.Space.RESERVATION.key().toBytes();
+        return StateKeys.under(state, space, Integer.MAX_VALUE).stream()
+                .map(Entry::key)
+                .filter(key -> key.length > space.length)
+                .map(key -> read(new Decoder(key, space.length, key.length - space.length)))
+                .toList();
     }
 
     public boolean isNoted(Rows state) {
@@ -49,10 +81,6 @@ public record PossibleHome(int group, String shard) {
     }
 
     private byte[] key() {
-        return keysOf(group).string(shard).toBytes();
-    }
-
-    private static Encoder keysOf(int group) {
-        return StateKeys.Space.RESERVATION.key().varint(group);
+        return StateKeys.Space.RESERVATION.key().varint(group).string(shard).toBytes();
     }
 }

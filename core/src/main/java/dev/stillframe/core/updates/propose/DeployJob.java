@@ -238,7 +238,7 @@ final class DeployJob implements Job {
         }
         if (reserves(cut)) {
             Reservation.end(cut.writes(), Reservation.holderOf(release));
-            placement.shards().forEach(shard -> PossibleHome.of(shard).forget(cut.writes()));
+            PossibleHome.settle(cut.writes(), placement);
             Jars.trim(cut.writes(), release);
         }
         if (!placement.homes().equals(Homes.of(state))) {

@@ -1,6 +1,8 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -28,6 +30,12 @@ final class DropJob implements Job {
     public boolean attempt(Cut cut) {
         Rows state = cut.run().state();
         if (!begun) {
+            if (cut.run().regime().version() >= Version.THIRD
+                    && Reservation.heldBy(state, Reservation.holderOfDrop(name)) == null) {
+                // A deployment may have brought the name back since the first round.
+                cut.refuse(ticket, new Failure(Code.UNAVAILABLE, "the group has stopped waiting for this drop"));
+                return true;
+            }
             if (!Leftovers.of(state).has(name) && !leading.replies().mayHaveRun(ticket)) {
                 cut.refuse(
                         ticket, new Failure(Code.NOT_FOUND, "no removed table or service named " + name + " is kept"));
