@@ -160,7 +160,11 @@ class BackupTest {
         assertThat(Cli.run("restore", backup, "--dir", target, "--groups", 3).complaint())
                 .contains("has 2 groups");
 
-        Files.copy(backup.resolve("backup.toml"), copy.resolve("backup.toml"));
+        String manifest = Files.readString(backup.resolve("backup.toml"));
+        Files.writeString(copy.resolve("backup.toml"), manifest.substring(0, manifest.indexOf("g1 = ")));
+        assertThat(Cli.run("restore", copy, "--dir", target).complaint()).contains("may lack groups");
+
+        Files.writeString(copy.resolve("backup.toml"), manifest);
         Files.copy(backup.resolve("g1.checkpoint"), copy.resolve("g0.checkpoint"));
         assertThat(Cli.run("restore", copy, "--dir", target).complaint())
                 .contains("not the state that backup.toml names");
