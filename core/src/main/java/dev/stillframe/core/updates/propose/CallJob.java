@@ -3,11 +3,13 @@ package dev.stillframe.core.updates.propose;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.work.Subject;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.node.Node;
@@ -25,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class CallJob implements Job {
     private final Leading leading;
     private final Node node;
+    private final Admission admission;
     private final Ticket ticket;
+    private final long arrivedAt;
     private final boolean mayHaveRun;
     private Request request;
     private Trial trial;
@@ -38,10 +42,21 @@ final class CallJob implements Job {
     /** Whether no shard here has a receipt of its attempt. None can appear while it waits. */
     private boolean neverRan;
 
-    CallJob(Leading leading, Ticket ticket, Command.Call call) {
+    /** When it had its first turn, or 0. */
+    private long startedAt;
+
+    /** Whether it was still waiting at a turn long after the first. */
+    private boolean waitedLong;
+
+    /** Its refusal, unless it turns out to have a receipt. */
+    private @Nullable Failure shed;
+
+    CallJob(Leading leading, Admission admission, Ticket ticket, Command.Call call) {
         this.leading = leading;
         this.node = leading.node();
+        this.admission = admission;
         this.ticket = ticket;
+        this.arrivedAt = node.now();
         this.request = call.request();
         this.parsed = call.parsed();
         this.mayHaveRun = leading.replies().mayHaveRun(ticket);
@@ -65,10 +80,46 @@ final class CallJob implements Job {
         return HeapBytes.of(request.argument().length) + trial.heldBytes();
     }
 
+    /** One that claims keeps its place, since a claim binds only the updates behind it. */
+    @Override
+    public boolean isStalled() {
+        return hasWaitedLong() && !trial.hasConflicted();
+    }
+
+    boolean hasWaitedLong() {
+        return waitedLong && shed == null;
+    }
+
+    boolean awaitsFirstTurn() {
+        return startedAt == 0 && shed == null;
+    }
+
+    long arrivedAt() {
+        return arrivedAt;
+    }
+
+    long deadlineAt() {
+        return ticket.deadlineAt();
+    }
+
+    void shed(Failure refusal) {
+        shed = refusal;
+    }
+
+    boolean isShed() {
+        return shed != null;
+    }
+
     @Override
     public boolean attempt(Cut cut) {
+        if (awaitsFirstTurn()) {
+            startedAt = node.now();
+            admission.noteStart();
+        }
         try {
-            return advance(cut);
+            boolean over = advance(cut);
+            waitedLong = !over && node.now() - startedAt >= node.limits().micros(Limit.HOLD_MS);
+            return over;
         } catch (Refusal e) {
             cut.refuse(ticket, e.failure());
             return true;
@@ -114,6 +165,9 @@ final class CallJob implements Job {
         }
         if (ticket.deadlineAt() <= node.now()) {
             throw late();
+        }
+        if (shed != null) {
+            throw new Refusal(shed);
         }
         if (cut.isPaused(request.service())) {
             return false;

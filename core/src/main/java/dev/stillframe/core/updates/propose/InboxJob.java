@@ -57,6 +57,9 @@ final class InboxJob implements Job {
     /** The stamp of the last cut in which it handled a message. */
     private long handledAt;
 
+    private long attemptedAt;
+    private boolean paused;
+
     // These are about the next message.
     private @Nullable Trial trial;
     private long triedSequence;
@@ -73,6 +76,7 @@ final class InboxJob implements Job {
         this.leading = leading;
         this.node = leading.node();
         this.channel = channel;
+        this.attemptedAt = node.now();
     }
 
     static Trial trialOf(Leading leading, Message message) {
@@ -147,6 +151,12 @@ final class InboxJob implements Job {
     }
 
     @Override
+    public boolean isStalled() {
+        boolean oneOfTooMany = node.now() - attemptedAt >= node.limits().micros(Limit.HOLD_MS);
+        return paused || cause != null || (trial == null ? oneOfTooMany : trial.hasLongAwaitedReads());
+    }
+
+    @Override
     public long frame() {
         return trial == null ? Long.MAX_VALUE : trial.frame();
     }
@@ -164,9 +174,12 @@ final class InboxJob implements Job {
         boolean elsewhere = catalog.groupOf(channel.to(), node.group()) != node.group()
                 || MergedQueues.isMergedAway(catalog, cut.run().state(), channel.to());
         Reshard reshard = cut.reshard();
+        attemptedAt = node.now();
+        paused = false;
         if (elsewhere
                 || Move.isPaused(cut.run().state(), channel.to())
                 || (reshard != null && reshard.stops(channel))) {
+            paused = true;
             trial = null;
             cause = null;
             // The sender hears where the shard has gone, and sends them there.

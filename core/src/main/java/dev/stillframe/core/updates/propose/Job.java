@@ -24,6 +24,11 @@ interface Job {
         return false;
     }
 
+    /** Whether it waits for something that may take long, as an inbox among thousands does for its turn. It is then no backlog, and goes behind the jobs that had no turn. */
+    default boolean isStalled() {
+        return false;
+    }
+
     /** The frame at which it is being tried, or {@link Long#MAX_VALUE}. */
     default long frame() {
         return Long.MAX_VALUE;

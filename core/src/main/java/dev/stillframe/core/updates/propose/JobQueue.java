@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.propose;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -14,6 +15,11 @@ final class JobQueue {
     private final List<Job> movedOn = new ArrayList<>();
     private final List<Job> over = new ArrayList<>();
     private int size;
+
+    /** Stalled jobs may be many and costly to try, so while others are left over, they get only every second cut. */
+    private boolean skipsStalled;
+
+    private boolean metStalled;
 
     /** {@code ended} hears on the replica's thread of each job that is over. */
     JobQueue(Consumer<Job> ended) {
@@ -36,12 +42,13 @@ final class JobQueue {
 
     /** Offers a cut to the jobs until it is full. After a stall, this goes on with the job that stalled. */
     void attempt(Cut cut) {
-        attempt(cut, _ -> true);
+        attempt(cut, job -> !skipsStalled || !job.isStalled());
     }
 
     /** The other jobs wait. */
     void attempt(Cut cut, Predicate<Job> which) {
         while (!unattempted.isEmpty() && !cut.isFull()) {
+            metStalled |= unattempted.element().isStalled();
             boolean done =
                     which.test(unattempted.element()) && unattempted.element().attempt(cut);
             Job job = unattempted.remove();
@@ -49,14 +56,23 @@ final class JobQueue {
         }
     }
 
-    /** How many jobs the present cut has been offered to. */
+    /** How many jobs the present cut has been offered to, apart from those that are stalled. */
     int attempted() {
-        return over.size() + waiting.size() + movedOn.size();
+        return over.size() + countUnstalled(waiting) + movedOn.size();
     }
 
-    /** Ends a cut's attempts, and returns for how many jobs it had no room. */
+    boolean hasUnattempted() {
+        return !unattempted.isEmpty();
+    }
+
+    /** Ends a cut's attempts, and returns for how many jobs it had no room, apart from those that are stalled. */
     int settle(Cut cut) {
-        int leftOver = unattempted.size();
+        int leftOver = countUnstalled(unattempted);
+        if (hasUnattempted() && !skipsStalled) {
+            movedOn.addAll(take(waiting, Job::isStalled));
+        }
+        skipsStalled = !skipsStalled && metStalled && leftOver > 0;
+        metStalled = false;
         List<Job> gone = List.copyOf(over);
         unattempted.addAll(movedOn);
         movedOn.clear();
@@ -66,6 +82,25 @@ final class JobQueue {
         gone.forEach(ended);
         cut.whenDiscarded(() -> putFirst(gone));
         return leftOver;
+    }
+
+    /** Between cuts. */
+    void bringForward(Predicate<Job> which) {
+        putFirst(take(unattempted, which));
+    }
+
+    private static int countUnstalled(Collection<Job> jobs) {
+        int count = 0;
+        for (Job job : jobs) {
+            count += job.isStalled() ? 0 : 1;
+        }
+        return count;
+    }
+
+    private static List<Job> take(Collection<Job> jobs, Predicate<Job> which) {
+        List<Job> taken = jobs.stream().filter(which).toList();
+        jobs.removeIf(which);
+        return taken;
     }
 
     private void putFirst(List<Job> jobs) {

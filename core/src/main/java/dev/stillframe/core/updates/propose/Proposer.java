@@ -22,8 +22,6 @@ import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.work.Guard;
 import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.reads.read.Inquiries;
-import dev.stillframe.core.runtime.call.Code;
-import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.frame.Ask;
 import dev.stillframe.core.runtime.frame.Frames;
 import dev.stillframe.core.runtime.frame.Hold;
@@ -54,15 +52,8 @@ import java.util.stream.Stream;
  * clock that all groups share, so under load they seal each stamp together and a held reply hardly waits.
  */
 public final class Proposer {
-    private static final int MOST_JOBS = 20_000;
-
-    /** When its last block had no room for this many, a saturated leader refuses updates, which would only grow late. */
-    private static final int MOST_LEFT_OVER = 1_000;
-
-    /** So it does when they would fill this many blocks like the last. Costly ones do that long before they are so many. */
-    private static final int MOST_BLOCKS_BEHIND = 32;
-
-    private static final long OVERRUN_MICROS = 300_000;
+    /** Only these count, since there may be any number of inboxes, and a command may be what frees them. */
+    private static final int MOST_COMMANDS = 20_000;
 
     /** A block that has deleted this many delivered messages begins on no other channel's. */
     private static final int MOST_PRUNED = 20_000;
@@ -93,15 +84,13 @@ public final class Proposer {
     private final Rejoiner rejoiner;
     private final JobQueue chores = new JobQueue(this::ended);
     private final JobQueue updates = new JobQueue(this::ended);
+    private final Admission admission;
 
     /** Updates that are likely to call reads, and came after the last cut but before its seal. */
     private final ArrayDeque<CallJob> early = new ArrayDeque<>();
 
     /** What the next blocks may forget of each channel. */
     private final Map<Channel, Long> prunes = new LinkedHashMap<>();
-
-    /** Since when each block has left too many updates over, or 0. */
-    private long overrunSince;
 
     private boolean leftOver;
     private long lastStamp;
@@ -135,6 +124,7 @@ public final class Proposer {
         this.raft = parts.raft();
         this.horizon = horizon;
         this.crowding = new Crowding(node, horizon);
+        this.admission = new Admission(node, updates);
         this.worker = parts.worker();
         Seals seals = new Seals(node, horizon, ledger.certified().stamp());
         this.hold = seals.hold();
@@ -180,7 +170,7 @@ public final class Proposer {
         Ticket ticket =
                 new Ticket(forward, route, node.now() + Math.clamp(forward.allowedMicros(), 0, Integer.MAX_VALUE));
         long bytes = forward.command() instanceof Command.Call call ? call.bytes() : 0;
-        if (jobCount() >= MOST_JOBS
+        if (replies().waitingCount() - replies().heldCount() >= MOST_COMMANDS
                 || !leading.backlog().hasRoom(0, bytes)
                 || !leading.replies().take(ticket)) {
             // When full it says nothing, as it cannot refuse before it has looked for a receipt. The sender tries
@@ -194,12 +184,10 @@ public final class Proposer {
             }
             return;
         }
-        if (overrunSince != 0
-                && (node.load().isSaturated() || node.now() - overrunSince >= OVERRUN_MICROS)
+        if (admission.isShut()
                 && forward.command() instanceof Command.Call
                 && !leading.replies().mayHaveRun(ticket)) {
-            leading.replies()
-                    .refuse(ticket, new Failure(Code.OVERLOADED, "the leader has more updates than it can run"));
+            leading.replies().refuse(ticket, Admission.TOO_MANY);
             return;
         }
         if (forward.command() instanceof Command.Call) {
@@ -231,7 +219,7 @@ public final class Proposer {
     private Job jobFor(Ticket ticket) {
         return switch (ticket.forward().command()) {
             case Command.Call call -> {
-                var job = new CallJob(leading, ticket, call);
+                var job = new CallJob(leading, admission, ticket, call);
                 if (pipeline.tip().stamp() > ledger.certified().stamp()
                         && replies().expectsReads(ticket)) {
                     early.add(job);
@@ -561,11 +549,8 @@ public final class Proposer {
     private void conclude(Cut cut, Map<Channel, Long> pruned) {
         chores.settle(cut);
         int attempted = updates.attempted();
-        int unattempted = updates.settle(cut);
-        leftOver = unattempted > 0;
-        boolean overrun =
-                unattempted >= MOST_LEFT_OVER || (attempted > 0 && unattempted > attempted * MOST_BLOCKS_BEHIND);
-        overrunSince = !overrun ? 0 : overrunSince != 0 ? overrunSince : node.now();
+        leftOver = updates.hasUnattempted();
+        admission.review(attempted, updates.settle(cut));
         Runnable pruneLater = () -> pruned.forEach((channel, upTo) -> prunes.merge(channel, upTo, Math::max));
         if (cut.product() == null) {
             pruneLater.run();

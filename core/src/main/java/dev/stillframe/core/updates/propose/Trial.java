@@ -79,6 +79,10 @@ final class Trial implements Answers {
         List<Range> calledReads = List.of();
         boolean awaitsSilentGroup;
 
+        /** What its last run read, while that is not known to be in order. Another run would only end the same. */
+        @Nullable
+        ReadFrame unordered;
+
         /** The group's count of ids when it last asked. */
         long ids;
 
@@ -126,6 +130,9 @@ final class Trial implements Answers {
 
     private Rounds.@Nullable Path earlier;
     private long earliestMicros;
+
+    /** When its present try began. */
+    private long begunAt;
     /** Once it has lost a try, it claims what it read, so that a hot key cannot starve it. */
     private boolean claiming;
     /** Whether its last attempt left it waiting. */
@@ -155,6 +162,13 @@ final class Trial implements Answers {
 
     boolean hasConflicted() {
         return claiming;
+    }
+
+    /** Whether its try began longer ago than a silent group holds anything up, and it lays no claim. */
+    boolean hasLongAwaitedReads() {
+        return !claiming
+                && current != null
+                && node.now() - begunAt >= node.limits().micros(Limit.HOLD_MS);
     }
 
     /** How many rounds of calls its try has started, each after the answers to the last. */
@@ -208,7 +222,7 @@ final class Trial implements Answers {
         if (current != null && current.refusal != null) {
             throw new Refusal(current.refusal);
         }
-        Ready ready = current != null && !current.outstanding.isEmpty() ? null : run(cut, maker);
+        Ready ready = current != null && awaitsOthers(current, cut) ? null : run(cut, maker);
         waiting = ready == null;
         // One that is ready claims for the rest of this block, so that the others of its frame get in behind it.
         if (claiming && current != null) {
@@ -216,6 +230,13 @@ final class Trial implements Answers {
             claim(cut, current, false);
         }
         return ready;
+    }
+
+    private boolean awaitsOthers(Try attempt, Cut cut) {
+        if (attempt.unordered != null && isInOrder(attempt.unordered, cut)) {
+            attempt.unordered = null;
+        }
+        return attempt.unordered != null || !attempt.outstanding.isEmpty();
     }
 
     /** Begins its first try at the last block, if that suits, and starts its reads. {@code cut} will make no block. */
@@ -368,7 +389,11 @@ final class Trial implements Answers {
             return null;
         }
         ReadFrame at = readFrame(attempt, task, execution);
-        return isInOrder(at, cut) ? unlessClaimed(cut, execution, time, at) : null;
+        if (!isInOrder(at, cut)) {
+            attempt.unordered = at;
+            return null;
+        }
+        return unlessClaimed(cut, execution, time, at);
     }
 
     /**
@@ -477,6 +502,7 @@ final class Trial implements Answers {
     private Try begin(Cut cut, long frame) {
         Catalog catalog = cut.run().catalog();
         current = new Try(frame, cut.timeAt(frame), Budget.of(node.limits()), catalog, new Rounds(catalog, earlier));
+        begunAt = node.now();
         cut.wantSeal(frame);
         return current;
     }
