@@ -44,6 +44,9 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
                 throw fields.wrong("format", "1 or " + FORMAT + " for this version of Stillframe");
             }
             long frame = fields.number("frame", 1, Long.MAX_VALUE);
+            if (!fields.has("limits")) {
+                throw new ClusterException("it ends before its [limits], so it may lack groups. Copy it again");
+            }
             Fields digests = fields.table("digests");
             Topology topology = format == 1 ? ClusterFile.shape(fields) : topology(fields, digests);
             var backup = new Backup(
