@@ -34,5 +34,5 @@ no control.
 
 ## Cost
 
-A service that cancels timers is split only once its ownerless ones have run. The check goes by the running version, so one that
-begins to cancel only after a split must not rely on such timers' ids.
+A service that cancels timers is split only once its ownerless ones have run. [Bug 211](bug-211-declared-split-parts-timers.md) adds those
+that only another version would cancel.

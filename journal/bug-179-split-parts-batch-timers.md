@@ -26,5 +26,5 @@ That inference is taken out of resharding. Every table must be declared.
 
 ## Cost
 
-Such programs must declare their tables before a `reshard`. A timer goes with the shard key of the update that set it, so one that
-an earlier, undeclared version set for another key's row can still be parted from that row. That is from reading, and was not tried.
+Such programs must declare their tables before a `reshard`. The timers that they set before that are
+[bug 211](bug-211-declared-split-parts-timers.md).

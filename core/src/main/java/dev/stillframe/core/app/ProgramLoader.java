@@ -100,7 +100,8 @@ final class ProgramLoader {
         var services = new LinkedHashMap<Class<?>, ServiceType>();
         int slot = 0;
         for (Declaration declaration : declared) {
-            var service = new ServiceType(program, declaration.name(), declaration.shards(), slot);
+            var service = new ServiceType(
+                    program, declaration.name(), declaration.shards(), slot, sandbox.keepsTimerIds(declaration.type()));
             service.define(methods(declaration, service), tables(declaration, service));
             services.put(declaration.type(), service);
             slot += service.shards();

@@ -15,17 +15,19 @@ public final class ServiceType {
     private final String name;
     private final int shards;
     private final int firstSlot;
+    private final boolean keepsTimerIds;
     private final long salt;
     private final Map<String, ServiceMethod> methodsByName = new HashMap<>();
     private List<ServiceMethod> methods = List.of();
     private List<TableType> tables = List.of();
     private TableType[] searched = {};
 
-    ServiceType(Program program, String name, int shards, int firstSlot) {
+    ServiceType(Program program, String name, int shards, int firstSlot, boolean keepsTimerIds) {
         this.program = program;
         this.name = name;
         this.shards = shards;
         this.firstSlot = firstSlot;
+        this.keepsTimerIds = keepsTimerIds;
         // Without it, equal keys of services with equal shard counts would always land on the same numbers.
         this.salt = name.hashCode() * GOLDEN_RATIO;
     }
@@ -49,6 +51,18 @@ public final class ServiceType {
 
     public boolean isSharded() {
         return shards > 1;
+    }
+
+    /** Whether its code may do anything with a timer's id but drop it. */
+    public boolean keepsTimerIds() {
+        return keepsTimerIds;
+    }
+
+    /** Whether an update may put the id of a timer that it sets in a row that is not its own shard key's. */
+    public boolean mayMisplaceTimerIds(boolean hasShardKey) {
+        return keepsTimerIds
+                && isSharded()
+                && !(hasShardKey && tables.stream().allMatch(TableType::saysWhoseItsRowsAre));
     }
 
     /** How many shards the services before it have. */

@@ -41,6 +41,7 @@ public final class Sandbox {
 
     private final Map<String, List<KeyedLookups.Lookup>> lookups;
     private final Map<String, Set<String>> recipes;
+    private final Set<String> keepersOfTimerIds;
     private final long codeBytes;
     private final boolean usesNewerClasses;
 
@@ -51,11 +52,13 @@ public final class Sandbox {
             Map<String, Boolean> constructing,
             Map<String, Set<String>> recipes,
             Map<String, List<KeyedLookups.Lookup>> lookups,
+            Set<String> keepersOfTimerIds,
             boolean usesNewerClasses)
             throws ReflectiveOperationException {
         this.constructing = constructing;
         this.recipes = recipes;
         this.lookups = lookups;
+        this.keepersOfTimerIds = keepersOfTimerIds;
         this.codeBytes = loader.fileBytes() * LOADED_BYTES_PER_BYTE;
         this.usesNewerClasses = usesNewerClasses;
         this.loader = loader;
@@ -84,6 +87,7 @@ public final class Sandbox {
                 .collect(Collectors.toUnmodifiableMap(type -> Bytecode.javaName(type.name), Records::altersArguments));
         Map<String, List<KeyedLookups.Lookup>> lookups = KeyedLookups.in(reached);
         Map<String, Set<String>> recipes = Recipes.of(reached);
+        Set<String> keepersOfTimerIds = Cancellations.keepersOfIds(reached);
         var rewriter = new Rewriter(reached, problems);
         Map<String, byte[]> rewritten = rewriter.rewrite();
         if (problems.any()) {
@@ -97,6 +101,7 @@ public final class Sandbox {
                     constructing,
                     recipes,
                     lookups,
+                    keepersOfTimerIds,
                     rewriter.usesNewerMembers()
                             || files.entrySet().stream()
                                     .anyMatch(file -> reached.get(file.getKey()) != null
@@ -141,6 +146,11 @@ public final class Sandbox {
     /** What a record's constructor makes a component of, which is nothing if it keeps it as it is given. See {@link Recipes}. */
     public Set<String> recipeOf(RecordComponent component) {
         return recipes.getOrDefault(component.getDeclaringRecord().getName() + "." + component.getName(), Set.of());
+    }
+
+    /** Whether a service's code may do anything with a timer's id but drop it. */
+    public boolean keepsTimerIds(Class<?> service) {
+        return keepersOfTimerIds.contains(service.getName());
     }
 
     /** An estimate of the memory that the classes take. */

@@ -74,7 +74,7 @@ class StrandedTimersTest {
             if (number < TIMERS / 2) {
                 channel.post(state, letter, 0, 0, header.stamp());
             } else {
-                new Timer(channel, number, number, 0, letter, OptionalLong.empty(), true).store(state);
+                new Timer(channel, number, number, 0, letter, OptionalLong.empty(), true, false).store(state);
             }
         }
         return new Restoration(header.stamp(), List.of(header), new Random(1))

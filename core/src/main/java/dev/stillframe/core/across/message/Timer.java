@@ -26,9 +26,17 @@ import org.jspecify.annotations.Nullable;
  * @param toGroup where that shard lay then
  * @param ownerHash that of the shard key of the update that set it, which it follows through a resharding
  * @param old whether it was set under cluster version 2, which recorded no owner
+ * @param loose whether the version that set it may have put its id in a row of another shard key than the owner's
  */
 public record Timer(
-        Channel channel, long id, long dueMicros, int toGroup, Letter letter, OptionalLong ownerHash, boolean old) {
+        Channel channel,
+        long id,
+        long dueMicros,
+        int toGroup,
+        Letter letter,
+        OptionalLong ownerHash,
+        boolean old,
+        boolean loose) {
 
     private static final int PAGE_ROWS = 100;
     private static final int PAGE_BYTES = 32 << 10;
@@ -141,7 +149,7 @@ public record Timer(
     }
 
     public Timer on(Channel other) {
-        return new Timer(other, id, dueMicros, toGroup, letter, ownerHash, old);
+        return new Timer(other, id, dueMicros, toGroup, letter, ownerHash, old, loose);
     }
 
     public static @Nullable Timer find(Rows state, String shard, long id) {
@@ -169,7 +177,8 @@ public record Timer(
         Encoder row = new Encoder().string(channel.to()).varint(toGroup);
         letter.write(row);
         if (!old) {
-            ownerHash.ifPresentOrElse(row::i64, () -> row.u8(0));
+            ownerHash.ifPresent(row::i64);
+            row.bool(loose);
         }
         state.put(key(channel.from(), dueMicros, id), row.toBytes());
         state.put(idKey(channel.from(), id), new Encoder().varint(dueMicros).toBytes());
@@ -202,8 +211,9 @@ public record Timer(
         int toGroup = in.below(Integer.MAX_VALUE);
         Letter letter = Letter.read(in);
         boolean old = in.remaining() == 0;
-        OptionalLong ownerHash = in.remaining() == Long.BYTES ? OptionalLong.of(in.i64()) : OptionalLong.empty();
-        return new Timer(channel, key.i64(), dueMicros, toGroup, letter, ownerHash, old);
+        OptionalLong ownerHash = in.remaining() >= Long.BYTES ? OptionalLong.of(in.i64()) : OptionalLong.empty();
+        return new Timer(
+                channel, key.i64(), dueMicros, toGroup, letter, ownerHash, old, in.remaining() > 0 && in.bool());
     }
 
     private static byte[] key(String shard, long dueMicros, long id) {

@@ -41,16 +41,17 @@ final class TimerCheck {
     String obstacleIn(Rows state) {
         for (String shard : shards) {
             Timer stray = Timer.allSetSince(state, shard, passed.getOrDefault(shard, 0L))
-                    .takeWhile(timer -> timer.old() || mayMissItsCancel())
+                    .takeWhile(timer -> timer.old() || !plan.merges())
                     .filter(this::isStray)
                     .findFirst()
                     .orElse(null);
             if (stray != null) {
                 return "it has timers "
-                        + (stray.old() ? "from before `stillframe upgrade`" : "that were set with no shard key")
+                        + originOf(stray)
                         + ", such as " + stray.id()
                         + ", and nothing says whose they are. Let them run, or set them again in"
-                        + " updates that have one. `stillframe timers list --from " + plan.service() + "` shows them";
+                        + " updates that have a shard key. `stillframe timers list --from " + plan.service()
+                        + "` shows them";
             }
             passed.put(shard, Timer.newestId(state, shard));
         }
@@ -60,13 +61,28 @@ final class TimerCheck {
     /** An old timer for another shard could also be overtaken by a later one of the same key. */
     private boolean isStray(Timer timer) {
         return (timer.old() && !timer.channel().to().equals(timer.channel().from()))
-                || (timer.ownerHash().isEmpty() && mayMissItsCancel());
+                || (!plan.merges() && mayMissItsCancel(timer));
     }
 
-    /** A split may part such a timer from the row that holds its id. */
-    private boolean mayMissItsCancel() {
+    private static String originOf(Timer stray) {
+        if (stray.old()) {
+            return "from before `stillframe upgrade`";
+        }
+        return stray.ownerHash().isEmpty()
+                ? "that were set with no shard key"
+                : "that were set before all its tables were declared";
+    }
+
+    /** Whether a split may part it from the row that holds its id. Only of an old one must today's code be the judge. */
+    private boolean mayMissItsCancel(Timer timer) {
+        if (timer.loose() || (timer.old() && service.keepsTimerIds())) {
+            return true;
+        }
+        if (timer.ownerHash().isPresent()) {
+            return false;
+        }
         if (cancels == null) {
-            cancels = !plan.merges() && service.program().cancelsTimers(jar, service);
+            cancels = service.program().cancelsTimers(jar, service);
         }
         return cancels;
     }

@@ -255,7 +255,8 @@ final class UpdateRun extends Run implements Update {
                         to.group(),
                         letter,
                         task.shardKeyHash(),
-                        regime.version() < Version.THIRD)
+                        regime.version() < Version.THIRD,
+                        shard.service().mayMisplaceTimerIds(task.shardKeyHash().isPresent()))
                 .store(transaction);
         transaction.noteTimer(new Transaction.Posting(new Channel(shard.name(), to.name()), to.group(), letter));
         haltIfRefused();
