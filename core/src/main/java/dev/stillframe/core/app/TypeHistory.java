@@ -102,6 +102,12 @@ public final class TypeHistory {
         }
     }
 
+    /** Makes another history's versions the newest. */
+    public void add(TypeHistory later) {
+        later.shapes.forEach((slot, newest) -> add(slot, newest.stream()));
+        keys.putAll(later.keys);
+    }
+
     /** What another version would get wrong in a stored row, if anything. */
     public @Nullable String misreading(TableType table, byte[] value, boolean rollback) {
         return Misreading.of(table.value(), value, shapesOf(table.identity()), kinds, rollback);
@@ -129,11 +135,12 @@ public final class TypeHistory {
     }
 
     private void add(String slot, Codec codec) {
+        add(slot, Stream.of(TypeShape.of(codec)));
+    }
+
+    private void add(String slot, Stream<TypeShape> newest) {
         shapes.put(
-                slot,
-                Stream.concat(Stream.of(TypeShape.of(codec)), shapesOf(slot).stream())
-                        .distinct()
-                        .toList());
+                slot, Stream.concat(newest, shapesOf(slot).stream()).distinct().toList());
     }
 
     private List<TypeShape> shapesOf(String slot) {

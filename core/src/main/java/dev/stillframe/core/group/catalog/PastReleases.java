@@ -16,14 +16,21 @@ public final class PastReleases {
 
     /** Notes the version that a release is about to replace. For a new application it begins an empty list. */
     public static void retireFor(WritableRows state, Release next) {
+        add(
+                state,
+                next,
+                Deployment.of(state.get(Deployment.key())).releases().stream()
+                        .filter(active -> active.application().equals(next.application()))
+                        .map(Release::version)
+                        .toList());
+    }
+
+    /** Makes some versions of a release's application the newest on its list. */
+    static void add(WritableRows state, Release next, List<String> newest) {
         byte[] row = state.get(keyOf(next));
         List<String> versions = row == null ? new ArrayList<>() : new Decoder(row).list(Decoder::string);
-        for (Release active : Deployment.of(state.get(Deployment.key())).releases()) {
-            if (active.application().equals(next.application())) {
-                versions.remove(active.version());
-                versions.add(active.version());
-            }
-        }
+        versions.removeAll(newest);
+        versions.addAll(newest);
         List<String> kept = versions.subList(Math.max(0, versions.size() - KEPT), versions.size());
         state.put(
                 keyOf(next),

@@ -9,17 +9,25 @@ import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.Arrays;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link TypeHistory} of each service, up to the last release that a group has replaced. Each is a row of its state. */
 public final class PastTypes {
     private PastTypes() {}
 
-    /** Notes a release that is being replaced. */
+    /** Notes a release that is being replaced, and the {@link Offers} that were made while it ran. */
     public static void note(WritableRows state, Program retired) {
-        for (ServiceType service : retired.services()) {
-            byte[] key = keyOf(service.name());
-            byte[] row = of(state, retired.name(), service.name(), retired)
+        SortedSet<String> services = new TreeSet<>();
+        retired.services().forEach(service -> services.add(service.name()));
+        List<Offers.Offer> offers = Offers.of(state, retired.name());
+        offers.forEach(offer -> services.addAll(offer.types().keySet()));
+        for (String service : services) {
+            byte[] key = keyOf(service);
+            byte[] row = of(state, retired.name(), service, retired, offers)
                     .write(new Encoder())
                     .toBytes();
             if (!Arrays.equals(row, state.get(key))) {
@@ -30,9 +38,17 @@ public final class PastTypes {
 
     /** The history of an application's service, which ends with the running version if that has it. */
     public static TypeHistory of(Rows state, String application, String service, @Nullable Program running) {
+        return of(state, application, service, running, Offers.of(state, application));
+    }
+
+    private static TypeHistory of(
+            Rows state, String application, String service, @Nullable Program running, List<Offers.Offer> offers) {
         TypeHistory stored = find(state, service);
         TypeHistory history =
                 stored != null && stored.application().equals(application) ? stored : new TypeHistory(application);
+        offers.stream()
+                .flatMap(offer -> Stream.ofNullable(offer.types().get(service)))
+                .forEach(history::add);
         ServiceType now = running == null ? null : running.service(service);
         if (now != null) {
             history.add(now);

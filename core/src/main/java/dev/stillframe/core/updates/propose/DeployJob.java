@@ -8,6 +8,7 @@ import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.LeftKeys;
 import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Offers;
 import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.PossibleHome;
@@ -156,6 +157,7 @@ final class DeployJob implements Job {
         newHomes.forEach(home -> home.note(cut.writes()));
         Placement deployed = cut.run().catalog().placementOf(release.application());
         if (deployed != null) {
+            Offers.note(cut.writes(), placement);
             RolledBackFields.noteOffer(cut.writes(), deployed, placement);
         }
         boolean first = broughtJar && reservation(cut) == null;
@@ -167,6 +169,7 @@ final class DeployJob implements Job {
     static Answer abandon(Cut cut, Release release, boolean refused) {
         Reservation held = Reservation.heldBy(cut.run().state(), Reservation.holderOf(release));
         if (held != null) {
+            Offers.takeBack(cut.writes(), release);
             held.newHomes().forEach(home -> home.forget(cut.writes()));
             if (refused && held.broughtJar()) {
                 Jars.remove(cut.writes(), release);
@@ -235,6 +238,7 @@ final class DeployJob implements Job {
         Candidates.activated(cut.writes(), release, cut.stamp());
         if (deployed != null && cut.run().regime().version() >= Version.THIRD) {
             RolledBackFields.note(cut.writes(), deployed, placement);
+            Offers.close(cut.writes(), release);
         }
         if (reserves(cut)) {
             Reservation.end(cut.writes(), Reservation.holderOf(release));
