@@ -1,10 +1,12 @@
 package dev.stillframe.testkit;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
@@ -16,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Who a client is, and the newest frame that it has seen. */
 final class Session {
-    private static final JsonFactory JSON = new JsonFactory();
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNameLength(Integer.MAX_VALUE)
+                    .build())
+            .build();
 
     private final String key;
     private final boolean admin;
@@ -51,7 +57,7 @@ final class Session {
         byte[] result = {};
         String itsToken = null;
         long itsFrame = 0;
-        try (JsonParser in = JSON.createParser(json)) {
+        try (JsonParser in = JSON.copy().createParser(withoutSurrogates(json))) {
             in.nextToken();
             while (in.nextToken() == JsonToken.FIELD_NAME) {
                 in.nextToken();
@@ -87,6 +93,11 @@ final class Session {
             frame = seenFrame;
             token = seenToken;
         }
+    }
+
+    /** Jackson refuses half a pair in a name. This has everything at the same place, and is only for finding the fields. */
+    private static byte[] withoutSurrogates(byte[] json) {
+        return new String(json, ISO_8859_1).replaceAll("(?<=\\\\u)[dD]", "0").getBytes(ISO_8859_1);
     }
 
     private static byte[] rawValue(JsonParser in, byte[] json) throws IOException {

@@ -1,12 +1,16 @@
 package dev.stillframe.core.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -24,6 +28,7 @@ final class JsonInput {
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(Integer.MAX_VALUE)
+                    .maxNameLength(Integer.MAX_VALUE)
                     .build())
             .build();
 
@@ -64,7 +69,18 @@ final class JsonInput {
     }
 
     private static JsonParser parserOf(byte[] text) throws IOException {
-        return (text.length <= MOST_SHARING_BYTES ? FACTORY : FACTORY.copy()).createParser(text);
+        JsonFactory factory = text.length <= MOST_SHARING_BYTES ? FACTORY : FACTORY.copy();
+        if (!JsonText.hasHalfPair(text)) {
+            return factory.createParser(text);
+        }
+        String decoded = UTF_8.newDecoder().decode(ByteBuffer.wrap(text)).toString();
+        return factory.createParser(JsonText.withSurrogatesUnescaped(decoded).toCharArray());
+    }
+
+    /** A parser counts either bytes or chars. */
+    private static long tokenOffset(JsonParser parser) {
+        JsonLocation place = parser.currentTokenLocation();
+        return Math.max(place.getByteOffset(), place.getCharOffset());
     }
 
     private boolean isAtEnd() {
@@ -136,7 +152,7 @@ final class JsonInput {
         if (discriminators == null) {
             discriminators = findDiscriminators();
         }
-        return discriminators.get(parser.currentTokenLocation().getByteOffset());
+        return discriminators.get(tokenOffset(parser));
     }
 
     /** One pass for the whole text, since looking ahead from each object would read nested ones many times. */
@@ -147,7 +163,7 @@ final class JsonInput {
             do {
                 JsonToken token = scout.nextToken();
                 if (token.isStructStart()) {
-                    open.push(scout.currentTokenLocation().getByteOffset());
+                    open.push(tokenOffset(scout));
                 } else if (token.isStructEnd()) {
                     open.pop();
                 } else if (token == JsonToken.VALUE_STRING && SealedCodec.DISCRIMINATOR.equals(scout.currentName())) {

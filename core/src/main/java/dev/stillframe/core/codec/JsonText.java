@@ -11,6 +11,24 @@ public final class JsonText {
 
     private JsonText() {}
 
+    /** Whether it has the escape of a surrogate whose other half is not beside it. */
+    static boolean hasHalfPair(byte[] json) {
+        int lowDueAt = -1;
+        for (int at = 0; at + 5 < json.length; at++) {
+            if (json[at] == '\\') {
+                boolean inRange = json[at + 1] == 'u' && Character.toLowerCase(json[at + 2]) == 'd';
+                int digit = inRange ? Character.digit(json[at + 3], 16) : -1;
+                boolean low = digit >= 0xC;
+                if (low ? lowDueAt != at : lowDueAt >= 0) {
+                    return true;
+                }
+                lowDueAt = digit >= 8 && !low ? at + 6 : -1;
+                at++;
+            }
+        }
+        return lowDueAt >= 0;
+    }
+
     /** A map's key may have half a surrogate pair. Jackson refuses its escape in a name, but takes the character itself. */
     public static String withSurrogatesUnescaped(String json) {
         return BACKSLASH_OR_SURROGATE

@@ -5,7 +5,6 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -106,12 +105,7 @@ public record AnyValues(Random random) {
             case "Box" -> new Box<>(of(first));
             default -> {
                 Map<Object, Object> map = new LinkedHashMap<>();
-                // Jackson parses no name with half a surrogate pair.
-                items.forEach(key -> map.put(
-                        key instanceof String text
-                                ? new String(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8)
-                                : key instanceof Character letter && Character.isSurrogate(letter) ? (Object) '?' : key,
-                        of(generic.getActualTypeArguments()[1])));
+                items.forEach(key -> map.put(key, of(generic.getActualTypeArguments()[1])));
                 yield map;
             }
         };
