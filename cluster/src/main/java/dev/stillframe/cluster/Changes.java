@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,19 +15,22 @@ import org.jspecify.annotations.Nullable;
  * @param unfinished the command that began the present epoch and has not seen it through, or else empty
  * @param moving the nodes that it adds or removes
  * @param formerSizes what old proofs are judged by
+ * @param keyEnds for keys that have left, in hexadecimal, the last stamp that each may have signed
  * @param from what the nodes run under until the command tells them, or null if the file does not say
  */
 public record Changes(
         String unfinished,
         List<Integer> moving,
         List<FormerSize> formerSizes,
+        Map<String, Long> keyEnds,
         @Nullable Topology from) {
     private static final String FROM = "unfinished_from";
+    private static final String KEY_ENDS = "signed_until";
 
     public static final Changes NONE = new Changes("", List.of(), List.of());
 
     public Changes(String unfinished, List<Integer> moving, List<FormerSize> formerSizes) {
-        this(unfinished, moving, formerSizes, null);
+        this(unfinished, moving, formerSizes, Map.of(), null);
     }
 
     /** So many replicas of a group may have certified a block that is stamped no later than this. */
@@ -43,7 +47,12 @@ public record Changes(
                 unfinished,
                 moving,
                 file.tables("former_sizes").stream().map(Changes::size).toList(),
+                keyEnds(file.table(KEY_ENDS)),
                 file.has(FROM) ? earlier(file.table(FROM), roster.topology()) : null);
+    }
+
+    private static Map<String, Long> keyEnds(Fields table) {
+        return table.keys().stream().collect(Collectors.toMap(key -> key, key -> table.number(key, 0, Long.MAX_VALUE)));
     }
 
     private static Topology earlier(Fields table, Topology now) {
@@ -64,7 +73,7 @@ public record Changes(
     }
 
     Changes from(@Nullable Topology earlier) {
-        return new Changes(unfinished, moving, formerSizes, earlier);
+        return new Changes(unfinished, moving, formerSizes, keyEnds, earlier);
     }
 
     private static FormerSize size(Fields table) {
@@ -75,15 +84,19 @@ public record Changes(
     }
 
     Changes doing(String command) {
-        return new Changes(command, moving, formerSizes, from);
+        return new Changes(command, moving, formerSizes, keyEnds, from);
     }
 
     Changes moving(List<Integer> nodes) {
-        return new Changes(unfinished, nodes, formerSizes, from);
+        return new Changes(unfinished, nodes, formerSizes, keyEnds, from);
     }
 
     Changes finished() {
-        return new Changes("", List.of(), formerSizes);
+        return new Changes("", List.of(), formerSizes, keyEnds, null);
+    }
+
+    Changes withKeyEnds(Map<String, Long> ends) {
+        return new Changes(unfinished, moving, formerSizes, Map.copyOf(ends), from);
     }
 
     Changes endedBy(long stamp) {
@@ -93,6 +106,7 @@ public record Changes(
                 formerSizes.stream()
                         .map(size -> new FormerSize(size.voting(), Math.min(size.untilStamp(), stamp)))
                         .toList(),
+                keyEnds,
                 from);
     }
 
@@ -100,7 +114,7 @@ public record Changes(
     Changes with(FormerSize size) {
         Stream<FormerSize> others = formerSizes.stream().filter(other -> other.voting() != size.voting());
         return new Changes(
-                unfinished, moving, Stream.concat(others, Stream.of(size)).toList(), from);
+                unfinished, moving, Stream.concat(others, Stream.of(size)).toList(), keyEnds, from);
     }
 
     String toToml(Topology topology) {
@@ -110,10 +124,15 @@ public record Changes(
         String sizes = formerSizes.stream()
                 .map(size -> "{voting = " + size.voting() + ", until = " + size.untilStamp() + "}")
                 .collect(Collectors.joining(", ", "former_sizes = [", "] # for checking old proofs\n"));
+        String ends = keyEnds.entrySet().stream()
+                .map(end -> KEY_ENDS + "." + end.getKey() + " = " + end.getValue() + "\n")
+                .sorted()
+                .collect(Collectors.joining());
         return (unfinished.isEmpty() ? "" : ClusterFileText.quoted("unfinished", unfinished))
                 + (moving.isEmpty() ? "" : nodes)
                 + (from == null ? "" : textOf(from))
-                + (formerSizes.isEmpty() ? "" : sizes);
+                + (formerSizes.isEmpty() ? "" : sizes)
+                + ends;
     }
 
     private static String textOf(Topology earlier) {

@@ -22,9 +22,6 @@ public final class Growth implements AutoCloseable {
     private static final String RESIZE = "replicas ";
     private static final int MOST_READERS_AT_ONCE = 100;
 
-    /** A proof that was begun before a node heard of a new size may name a block that is this much later. */
-    private static final long PROOF_SLACK_MICROS = 60_000_000;
-
     private final Epochs epochs;
     private final Watch watch;
 
@@ -217,11 +214,7 @@ public final class Growth implements AutoCloseable {
             epochs.carryOut();
         }
         epochs.awaitSettled(topology().groupNumbers());
-        long clock = epochs.admin().status().stream()
-                .mapToLong(NodeStatus::clockMicros)
-                .max()
-                .orElseThrow();
-        epochs.finish(config().changes().endedBy(clock + PROOF_SLACK_MICROS).finished());
+        epochs.finish(FormerSigners.ended(config(), epochs.admin()).finished());
     }
 
     /** If the file's epoch changes the votes, and no node runs under it yet, it is held back while that could stop a group. */
@@ -256,7 +249,7 @@ public final class Growth implements AutoCloseable {
             carryOut(command);
         }
         List<Member> joined = epochs.moving(true);
-        Changes notes = config().changes().finished();
+        Changes notes = FormerSigners.ended(config(), epochs.admin()).finished();
         if (isRemoval(command) && !joined.isEmpty()) {
             notes = notes.doing(topology().isVoter(joined.getFirst().node()) ? ADD_GROUPS : ADD_READERS)
                     .moving(joined.stream().map(Member::node).toList());

@@ -76,7 +76,20 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
 
             NodeFolder folder = changed.node(old.node());
             issuer.issue(folder, signingKey);
+            // An unfinished command may yet be undone, or go on with a former size, and notes the ends itself.
+            if (changed.config().changes().unfinished().isEmpty()) {
+                endOldKey(changed, admin);
+            }
             return new Done(folder, reasons);
+        }
+    }
+
+    /** It reads the file again, since another command may have begun during the wait. */
+    private static void endOldKey(ClusterFolder changed, AdminClient admin) {
+        Changes ended = FormerSigners.ended(changed.config(), admin);
+        ClusterFolder now = ClusterFolder.open(changed.path());
+        if (now.config().changes().equals(changed.config().changes())) {
+            ClusterFileText.rewrite(now, now.config().with(ended));
         }
     }
 

@@ -43,6 +43,7 @@ record ProvenGroup(long height, ProvenRows rows, boolean maySkew) {
         String certificate = "the certificate of " + Topology.groupName(evidence.group());
         byte[] digest = evidence.excerpt().headers().getLast().digest();
         byte[] statement = Signature.statement(cluster, evidence.group(), digest);
+        long stamp = evidence.excerpt().headers().getLast().stamp();
         Set<Integer> signers = new HashSet<>();
         for (Signature signature : evidence.certificate()) {
             String signer = topology.nodeName(signature.node());
@@ -52,12 +53,13 @@ record ProvenGroup(long height, ProvenRows rows, boolean maySkew) {
             if (!signers.add(signature.node())) {
                 throw new InvalidProof(certificate + " names " + signer + " twice");
             }
-            if (!keys.hasSigned(signature.node(), statement, signature.bytes())) {
-                throw new InvalidProof(certificate + " has a signature that " + signer
-                        + " did not make of this header. It was altered, or is from another cluster");
+            if (!keys.hasSigned(signature.node(), stamp, statement, signature.bytes())) {
+                throw new InvalidProof(
+                        certificate + " has a signature that " + signer
+                                + " did not make of this header. It was altered, or is from another cluster, or from a key that had been retired");
             }
         }
-        int majority = keys.majorityAt(evidence.excerpt().headers().getLast().stamp());
+        int majority = keys.majorityAt(stamp);
         if (signers.size() < majority) {
             throw new InvalidProof(certificate + " has " + signers.size() + " of the " + majority
                     + " signatures that make a majority");

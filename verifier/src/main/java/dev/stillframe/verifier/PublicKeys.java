@@ -1,30 +1,35 @@
 package dev.stillframe.verifier;
 
+import dev.stillframe.cluster.Changes;
 import dev.stillframe.cluster.Changes.FormerSize;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.core.base.cluster.Topology;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** The keys that check a cluster's signatures. A node that was replaced has several, so that old proofs still hold. */
 public final class PublicKeys {
     private final Topology topology;
     private final List<FormerSize> formerSizes;
+    private final Map<String, Long> keyEnds;
     private final List<List<byte[]>> byNode;
 
     /** {@code byNode} has each node's 32-byte Ed25519 keys, in the order g0-r0, g0-r1 and so on. */
     public PublicKeys(Topology topology, List<List<byte[]>> byNode) {
-        this(topology, byNode, List.of());
+        this(topology, byNode, Changes.NONE);
     }
 
-    private PublicKeys(Topology topology, List<List<byte[]>> byNode, List<FormerSize> formerSizes) {
+    PublicKeys(Topology topology, List<List<byte[]>> byNode, Changes changes) {
         if (byNode.size() != topology.nodes()
                 || byNode.stream().flatMap(List::stream).anyMatch(key -> key.length != Ed25519.PUBLIC_KEY_SIZE)) {
             throw new IllegalArgumentException("expected keys of 32 bytes for each of " + topology.nodes() + " nodes");
         }
         this.topology = topology;
-        this.formerSizes = formerSizes;
+        this.formerSizes = changes.formerSizes();
+        this.keyEnds = changes.keyEnds();
         this.byNode = byNode.stream().map(List::copyOf).toList();
     }
 
@@ -32,7 +37,7 @@ public final class PublicKeys {
         return new PublicKeys(
                 cluster.topology(),
                 cluster.everyMember().stream().map(Member::publicKeys).toList(),
-                cluster.changes().formerSizes());
+                cluster.changes());
     }
 
     Topology topology() {
@@ -47,9 +52,12 @@ public final class PublicKeys {
                 .reduce(topology.majority(), Math::min);
     }
 
-    boolean hasSigned(int node, byte[] statement, byte[] signature) {
+    /** With a key that was still its own at this stamp. */
+    boolean hasSigned(int node, long stamp, byte[] statement, byte[] signature) {
         return signature.length == Ed25519.SIGNATURE_SIZE
                 && byNode.get(node).stream()
+                        .filter(key ->
+                                stamp <= keyEnds.getOrDefault(HexFormat.of().formatHex(key), Long.MAX_VALUE))
                         .anyMatch(key -> Ed25519.verify(signature, 0, key, 0, statement, 0, statement.length));
     }
 }

@@ -90,7 +90,7 @@ public final class Verifier {
         }
         // This comes last only because the checks above can say more about what is wrong.
         byte[] statement = proof.statement(answer.frame(), answer.token(), answer.traceDigest());
-        if (!keys.hasSigned(proof.node(), statement, answer.signature())) {
+        if (!keys.hasSigned(proof.node(), answer.frame(), statement, answer.signature())) {
             throw new InvalidProof("the call, the frame, the token, the trace or the proof is not as "
                     + keys.topology().nodeName(proof.node()) + " signed it");
         }

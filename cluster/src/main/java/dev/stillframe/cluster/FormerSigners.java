@@ -1,0 +1,50 @@
+package dev.stillframe.cluster;
+
+import dev.stillframe.core.base.cluster.Version;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Notes from which stamp on a key that has left, or a group's former size, no longer counts toward a proof. */
+final class FormerSigners {
+    private FormerSigners() {}
+
+    /**
+     * For a command whose change is in effect. It returns once the stamp has passed. If no node can tell the time, the
+     * ends are left to the next command.
+     */
+    static Changes ended(ClusterConfig config, AdminClient admin) {
+        Changes notes = config.changes();
+        List<String> keys = config.everyMember().stream()
+                .flatMap(member -> (config.topology().hasNode(member.node())
+                                ? member.retiredKeys()
+                                : member.publicKeys())
+                        .stream())
+                .map(HexFormat.of()::formatHex)
+                .filter(key -> !notes.keyEnds().containsKey(key))
+                .toList();
+        boolean openSize = notes.formerSizes().stream().anyMatch(size -> size.untilStamp() == Long.MAX_VALUE);
+        // The release before could not read the note.
+        if ((keys.isEmpty() && !openSize) || config.topology().version() < Version.THIRD) {
+            return notes;
+        }
+        OptionalLong clock = admin.survey(config.members()).stream()
+                .filter(node -> node.isReady() || node.isLeader())
+                .mapToLong(NodeStatus::clockMicros)
+                .max();
+        if (clock.isEmpty()) {
+            return notes;
+        }
+        long end = clock.getAsLong() + NodeStatus.FRAME_MARGIN_MICROS;
+        var ends = new HashMap<>(notes.keyEnds());
+        keys.forEach(key -> ends.put(key, end));
+        try {
+            Thread.sleep(Duration.ofNanos(NodeStatus.FRAME_MARGIN_MICROS * 1000));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return notes.endedBy(end).withKeyEnds(ends);
+    }
+}

@@ -1,0 +1,41 @@
+# resign ANSWER NODE=KEY_FILE...: prints a proven answer of one group, with a certificate of only these keys. The first also signs as the answering node.
+resign() {
+  cat >"$WORK/Resign.java" <<'J'
+import com.fasterxml.jackson.databind.*; import com.fasterxml.jackson.databind.node.*;
+import dev.stillframe.core.base.wire.Decoder; import dev.stillframe.core.group.ledger.Header; import dev.stillframe.core.reads.proof.*;
+import java.io.File; import java.nio.file.*; import java.util.*;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+public class Resign {
+  static int node(String signer) { return signer.charAt(4) - '0'; }
+  static byte[] sign(String signer, byte[] statement) throws Exception {
+    byte[] signature = new byte[64];
+    Ed25519.sign(HexFormat.of().parseHex(Files.readString(Path.of(signer.substring(6))).strip()), 0, statement, 0, statement.length, signature, 0);
+    return signature;
+  }
+  public static void main(String[] args) throws Exception {
+    JsonNode answer = new ObjectMapper().readTree(new File(args[0]));
+    ObjectNode proof = answer.withObject("/proof"), group = answer.withObject("/proof/groups/0");
+    byte[] cluster = proof.get("cluster").binaryValue();
+    var headers = new ArrayList<Header>();
+    for (JsonNode header : group.get("headers")) headers.add(Header.read(new Decoder(header.binaryValue())));
+    var certificate = new ArrayList<Signature>();
+    ArrayNode listed = group.putArray("certificate");
+    for (String signer : List.of(args).subList(1, args.length)) {
+      certificate.add(new Signature(node(signer), sign(signer, Signature.statement(cluster, 0, headers.getLast().digest()))));
+      listed.addObject().put("node", signer.substring(0, 5)).put("signature", certificate.getLast().bytes());
+    }
+    JsonNode call = proof.get("call");
+    var whole = new Proof(cluster, node(args[1]),
+        new Proof.Call(call.get("service").asText(), call.get("method").asText(), call.get("argument").asText(), call.get("caller").asText()),
+        List.of(new Evidence(0, new Excerpt(headers, group.get("rows").binaryValue()), certificate)));
+    proof.put("node", args[1].substring(0, 5)).put("signature", sign(args[1], whole.statement(answer.get("frame").asLong(), answer.get("token").asText())));
+    System.out.println(answer);
+  }
+}
+J
+  "$JAVA_HOME/bin/java" -cp "$LIBS" "$WORK/Resign.java" "$@"
+}
+
+# prove NAME: saves a fresh proof of the service kv, and verifies NAME checks one
+prove() { sf call read kv get 1 --proof --consistency fresh --deadline-ms 5000 --node g0-r0 >"$WORK/$1.json" || broken "no proof"; }
+verifies() { sf verify "$WORK/$1.json" --app "$WORK/kv.jar" >"$WORK/$1.out" 2>&1; }
