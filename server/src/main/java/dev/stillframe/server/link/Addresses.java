@@ -65,10 +65,15 @@ final class Addresses {
         if (answers == null) {
             answers = new ArrayList<>();
             waiting.put(host, answers);
-            resolver.execute(() -> {
-                var address = new InetSocketAddress(host, 0);
-                loop.execute(() -> ended(host, address));
-            });
+            try {
+                resolver.execute(() -> {
+                    var address = new InetSocketAddress(host, 0);
+                    loop.execute(() -> ended(host, address));
+                });
+            } catch (OutOfMemoryError _) {
+                // So the JVM says that it can start no thread. The next look-up may find one.
+                loop.execute(() -> ended(host, InetSocketAddress.createUnresolved(host, 0)));
+            }
         }
         return answers;
     }

@@ -9,6 +9,7 @@ import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import java.io.EOFException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -226,16 +227,21 @@ public final class Links {
             dialler.failed(new UnknownHostException("unknown host " + member.host()));
             return;
         }
-        transport
-                .connect(address, channel -> {
-                    tls.dial(channel, member);
-                    attach(channel, Handshake.dialling(identity, member.node()), dialler);
-                })
-                .addListener(connected -> {
-                    if (!connected.isSuccess()) {
-                        dialler.failed(connected.cause());
-                    }
-                });
+        ChannelFuture connecting = transport.connect(address, channel -> {
+            tls.dial(channel, member);
+            attach(channel, Handshake.dialling(identity, member.node()), dialler);
+        });
+        if (connecting.cause() != null) {
+            // With no descriptor for a socket there is no channel, and Netty would call a listener on a thread of its
+            // own.
+            dialler.failed(connecting.cause());
+            return;
+        }
+        connecting.addListener(connected -> {
+            if (!connected.isSuccess()) {
+                dialler.failed(connected.cause());
+            }
+        });
     }
 
     private Link attach(Channel channel, Handshake handshake, Link.Listener listener) {

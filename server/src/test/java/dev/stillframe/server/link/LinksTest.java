@@ -84,6 +84,27 @@ class LinksTest {
     }
 
     @Test
+    void aPeerIsDialledAgainAfterALookUpGotNoThread() {
+        var threads = new AtomicBoolean(false);
+        Executor resolver = lookUp -> {
+            if (!threads.get()) {
+                throw new OutOfMemoryError("unable to create native thread");
+            }
+            lookUp.run();
+        };
+        Links links = linksOf(config, 0, resolver, a);
+        b.listen();
+        links.send(1, new byte[] {7}, 1);
+        until(() -> a.downs > 0);
+        threads.set(true);
+
+        links.send(1, new byte[] {8}, 1);
+        until(() -> !b.batches.isEmpty());
+
+        assertThat(b.batches).contains(new byte[] {8});
+    }
+
+    @Test
     void theLargestBatchArrives() {
         byte[] batch = new byte[Link.MAX_BATCH_BYTES];
         new SplittableRandom(1).nextBytes(batch);
