@@ -2,6 +2,7 @@ package dev.stillframe.cli;
 
 import dev.stillframe.cluster.ClientKeys;
 import dev.stillframe.cluster.Rotation;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,7 +27,20 @@ final class RotateCommand {
     }
 
     @Command(name = "certificates", description = "Gives each node a new TLS key, from the same authority.")
-    void certificates(@Mixin ClusterOption cluster, @Mixin WaitOption wait) {
+    void certificates(
+            @Option(names = "--renamed", description = "Only where a host or a name was edited. No node need be up.")
+                    boolean renamed,
+            @Mixin ClusterOption cluster,
+            @Mixin WaitOption wait) {
+        if (renamed) {
+            List<String> nodes = Rotation.renamedCertificates(cluster.open());
+            System.out.println(
+                    nodes.isEmpty()
+                            ? "Every certificate in this folder has its names."
+                            : "New certificates for " + String.join(", ", nodes)
+                                    + ". Copy their folders to their hosts, without data.");
+            return;
+        }
         new Rotation(cluster.open(), wait.watch()).certificates();
         System.out.println("Every node has a new certificate, and refuses the old ones."
                 + " For clients to refuse them too, run `stillframe rotate authority`.");

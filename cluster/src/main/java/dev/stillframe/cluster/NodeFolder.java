@@ -74,13 +74,17 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
 
     /** Refuses to let this folder act for a slot that another machine holds, as {@code holder} describes it. */
     public void requireHolds(Member holder) {
-        Path file = path.resolve(GENERATION);
-        String generation = Files.exists(file) ? PrivateFile.read(file) : "0";
-        if (!generation.equals(Integer.toString(holder.generation()))) {
+        int generation = generation();
+        if (generation != holder.generation()) {
             throw new ClusterException(holder.id() + " is generation " + holder.generation() + " on " + holder.host()
                     + ", and this folder is generation " + generation
                     + ". Either it was replaced and must not run again, or its cluster.toml is out of date");
         }
+    }
+
+    /** How often its slot had been replaced when this folder was made. */
+    public int generation() {
+        return number(GENERATION);
     }
 
     public Path clusterFile() {
@@ -104,7 +108,12 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
 
     /** The oldest {@link Edition} of certificate that a peer may show. */
     public int oldestEdition() {
-        Path file = path.resolve(OLDEST_EDITION);
+        return number(OLDEST_EDITION);
+    }
+
+    /** 0 if the file is missing. */
+    private int number(String name) {
+        Path file = path.resolve(name);
         String text = Files.exists(file) ? PrivateFile.read(file) : "0";
         if (!text.matches("[0-9]{1,9}")) {
             throw new ClusterException(file + " is damaged: it must hold a number");

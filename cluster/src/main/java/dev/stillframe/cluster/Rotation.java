@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,9 +21,6 @@ import java.util.stream.Stream;
 public final class Rotation {
     private static final String NEXT_AUTHORITY = "ca.key.next";
     private static final int MOST_RETIRED = 16;
-
-    /** Covers the difference between nodes' clocks, and frames that run ahead of them. */
-    private static final long FRAME_MARGIN_MICROS = 2_000_000;
 
     private interface Work {
         void run() throws IOException, GeneralSecurityException;
@@ -48,6 +47,38 @@ public final class Rotation {
         }
     }
 
+    /**
+     * Issues a certificate to each node whose folder is here, and whose own lacks its host or one of the cluster's names.
+     * It ends trust in none, so no node need be up. Returns those nodes.
+     */
+    public static List<String> renamedCertificates(ClusterFolder folder) {
+        requireTls(folder);
+        var renamed = new ArrayList<String>();
+        try {
+            Authority authority = Authority.of(folder.path());
+            for (Member member : folder.config().members()) {
+                NodeFolder node = folder.node(member.node());
+                if (Files.exists(node.tlsCertificate()) && lacksAName(node)) {
+                    authority.issue(node, Edition.of(PemFile.certificate(node.tlsCertificate())));
+                    DataFolder.sync(node.path());
+                    renamed.add(member.id());
+                }
+            }
+        } catch (IOException | GeneralSecurityException e) {
+            throw ClusterException.of("cannot issue certificates", e);
+        }
+        return renamed;
+    }
+
+    private static boolean lacksAName(NodeFolder node) throws GeneralSecurityException {
+        X509Certificate certificate = PemFile.certificate(node.tlsCertificate());
+        boolean covered = CertifiedNames.cover(certificate, node.member().host());
+        for (String name : node.config().names()) {
+            covered &= CertifiedNames.cover(certificate, name);
+        }
+        return !covered;
+    }
+
     public void clusterKey() {
         alone(() -> {
             Secrets now = folder.anyNode().secrets();
@@ -62,7 +93,7 @@ public final class Rotation {
             spread("use the new key", now);
             long clockMicros =
                     status().stream().mapToLong(NodeStatus::clockMicros).max().orElseThrow();
-            var ended = new Secrets.Retired(now.previous().getFirst(), clockMicros + FRAME_MARGIN_MICROS);
+            var ended = new Secrets.Retired(now.previous().getFirst(), clockMicros + NodeStatus.FRAME_MARGIN_MICROS);
             retired = Stream.concat(Stream.of(ended), retired.stream())
                     .limit(MOST_RETIRED)
                     .toList();
@@ -71,7 +102,7 @@ public final class Rotation {
     }
 
     public void certificates() {
-        requireTls();
+        requireTls(folder);
         alone(() -> {
             if (Files.exists(nextAuthority)) {
                 throw new ClusterException(
@@ -83,7 +114,7 @@ public final class Rotation {
 
     /** Clients must have the new {@code ca.pem} before {@link #finishAuthority}. The old authority's key is not needed. */
     public void beginAuthority() {
-        requireTls();
+        requireTls(folder);
         alone(() -> {
             if (!Files.exists(nextAuthority)) {
                 new Authority().saveWhole(nextAuthority);
@@ -93,7 +124,7 @@ public final class Rotation {
     }
 
     public void finishAuthority() {
-        requireTls();
+        requireTls(folder);
         alone(() -> {
             if (!Files.exists(nextAuthority)) {
                 throw new ClusterException("there is no new authority. Begin with `stillframe rotate authority`");
@@ -206,7 +237,7 @@ public final class Rotation {
                 .toList();
     }
 
-    private void requireTls() {
+    private static void requireTls(ClusterFolder folder) {
         if (!folder.config().tls()) {
             throw new ClusterException("this cluster has no TLS, and so no certificates");
         }

@@ -27,9 +27,21 @@ record RosterFile(NodeFolder folder, DataFolder data) {
     /** A roster that the node has heard of, and can take only at its next start. */
     private static final String NEXT = "roster-next.toml";
 
+    /** Ends the process if the cluster file names a successor of this machine, whose keys and host it would not match. */
+    static void requireOwnGeneration(NodeFolder folder) {
+        try {
+            folder.requireHolds(folder.member());
+        } catch (ClusterException e) {
+            if (folder.generation() < folder.member().generation()) {
+                LOG.error("{}", ClusterException.reason(e));
+                Halt.replacedBy(folder.member());
+            }
+            throw e;
+        }
+    }
+
     /** Ends the process if this machine is no longer in the cluster. */
     ClusterConfig load() throws IOException {
-        folder.requireHolds(folder.member());
         Roster kept = read(NAME);
         Roster heard = read(NEXT);
         Roster roster = folder.config().roster();

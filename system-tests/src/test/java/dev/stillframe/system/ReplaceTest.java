@@ -78,7 +78,9 @@ class ReplaceTest {
                 desk.resolve(ClusterFile.NAME),
                 hosts.path().resolve(ClusterFile.NAME),
                 StandardCopyOption.REPLACE_EXISTING);
-        assertThat(Cli.run("node", hosts.node(LOST).path()).complaint()).contains("this folder is generation 0");
+        Cli old = Cli.run("node", hosts.node(LOST).path());
+        assertThat(old.complaint()).contains("this folder is generation 0");
+        assertThat(old.status()).isEqualTo(78);
     }
 
     @Test

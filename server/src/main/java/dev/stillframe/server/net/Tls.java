@@ -1,5 +1,6 @@
 package dev.stillframe.server.net;
 
+import dev.stillframe.cluster.CertifiedNames;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
@@ -95,6 +96,11 @@ public sealed interface Tls {
                 // Given files, Netty would load all of Bouncy Castle's provider to parse them.
                 PrivateKey key = PemFile.privateKey(folder.tlsKey());
                 X509Certificate own = PemFile.certificate(folder.tlsCertificate());
+                if (!CertifiedNames.cover(own, folder.member().host())) {
+                    throw new GeneralSecurityException(
+                            "tls.pem does not name its host, " + folder.member().host()
+                                    + ". Run `stillframe rotate certificates --renamed`, and copy the node's folder here");
+                }
                 Trust trust = Trust.of(folder, own);
                 return new On(
                         OpenSsl.isAvailable()
