@@ -1,6 +1,7 @@
 package dev.stillframe.server;
 
 import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.DataFolder;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.Identity;
@@ -81,6 +82,9 @@ final class NodeLoop {
     private NodeKeys nodeKeys;
     private long sweptNanos = System.nanoTime();
     private long borrowedBytes = -1;
+    private final String greeting;
+    private final long startedNanos;
+    private boolean listening;
     private boolean stopping;
     private boolean restarting;
     private boolean removed;
@@ -92,6 +96,7 @@ final class NodeLoop {
     NodeLoop(NodeFolder folder, NodeOptions options) throws IOException {
         Member self = folder.member();
         long heapBytes = Runtime.getRuntime().maxMemory();
+        RosterFile.requireOwnGeneration(folder);
         nodeKeys = NodeKeys.read(folder);
         tls = new Tls.Latest(nodeKeys.tls());
         DataFolder data = DataFolder.lock(folder.data());
@@ -127,6 +132,7 @@ final class NodeLoop {
                 replica.memory().httpBytes());
         int laneCount = Machine.lanes(config, self);
         stalls.allowFor(laneCount);
+        Opening.requireFree(address(self, self.httpPort()));
         lanes = new Lanes(
                 laneCount,
                 address(self, self.httpPort()),
@@ -151,17 +157,18 @@ final class NodeLoop {
                 heap.adjust(snapshotBytes);
             });
         };
-        LOG.info(
-                "{} serves {} (Stillframe {}, pid {}, heap {} MiB, store {} MiB, {} lanes, {}, TLS {})",
-                self.id(),
-                config.url(self),
-                Version.release(),
-                ProcessHandle.current().pid(),
-                heapBytes >> 20,
-                settings.storeBytes() >> 20,
-                laneCount,
-                transport.name(),
-                tls.name());
+        startedNanos = System.nanoTime();
+        greeting = "%s serves %s (Stillframe %s, pid %s, heap %s MiB, store %s MiB, %s lanes, %s, TLS %s)"
+                .formatted(
+                        self.id(),
+                        config.url(self),
+                        Version.release(),
+                        ProcessHandle.current().pid(),
+                        heapBytes >> 20,
+                        settings.storeBytes() >> 20,
+                        laneCount,
+                        transport.name(),
+                        tls.name());
     }
 
     /** For the thread that made it. */
@@ -199,6 +206,7 @@ final class NodeLoop {
         }
         long idleMicros = tasked ? replica.turn() : replica.turnAfterBatches();
         httpBudget.resize(replica.memory().httpBytes());
+        listenIfDue();
         sweepIfDue();
         InlineWorker worker = log.hasKept() ? log : service.worker;
         if (!worker.hasKept()) {
@@ -295,6 +303,19 @@ final class NodeLoop {
             LOG.info("stopping: handing over, and finishing the calls under way");
             lanes.drain();
             replica.drain(lanes::stop);
+        }
+    }
+
+    private void listenIfDue() {
+        if (!listening && Opening.isDue(replica.isReady(), replica.clockMicros() > 0, turnNanos - startedNanos)) {
+            listening = true;
+            var _ = lanes.listen().whenComplete((_, failure) -> {
+                if (failure != null) {
+                    LOG.error("stopping: {}", ClusterException.reason(failure));
+                    Halt.with(1);
+                }
+                LOG.info("{}", greeting);
+            });
         }
     }
 

@@ -16,7 +16,9 @@ import org.slf4j.LoggerFactory;
 /** Makes this process a node: its thread, its signals and its exit status. */
 public final class NodeMain {
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
-    private static final long STOP_PATIENCE_S = 10;
+
+    /** The process must be gone within 10 s. */
+    private static final long STOP_PATIENCE_MS = 9_400;
 
     private NodeMain() {}
 
@@ -67,7 +69,7 @@ public final class NodeMain {
         node.stop();
         try {
             LOG.info(
-                    node.stopped().await(STOP_PATIENCE_S, TimeUnit.SECONDS)
+                    node.stopped().await(STOP_PATIENCE_MS, TimeUnit.MILLISECONDS)
                             ? "stopped"
                             : "stopped with calls still under way");
         } catch (InterruptedException _) {

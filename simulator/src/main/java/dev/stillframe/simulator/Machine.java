@@ -26,6 +26,7 @@ public final class Machine {
     private final SimulatedCluster cluster;
     private final Topology given;
     private Settings settings;
+    private long heapBytes;
 
     /** What its disk says, which a running process has too, unless it has left. */
     private Topology known;
@@ -41,6 +42,7 @@ public final class Machine {
     Machine(SimulatedCluster cluster, Settings settings, SplittableRandom random) {
         this.cluster = cluster;
         this.settings = settings;
+        this.heapBytes = settings.heapBytes();
         this.given = settings.topology();
         this.known = given;
         this.random = random;
@@ -149,6 +151,11 @@ public final class Machine {
         return process.replica();
     }
 
+    /** For its next start. */
+    public void setHeap(long bytes) {
+        heapBytes = bytes;
+    }
+
     /** Starts a process on whatever the drive holds, unless one is up. */
     public void start() {
         startWith(null);
@@ -163,7 +170,7 @@ public final class Machine {
                     settings.limits(),
                     settings.foundingSecret(),
                     settings.signingKey(),
-                    settings.heapBytes(),
+                    heapBytes,
                     settings.storeBytes());
             note(wrongJar == null ? "starts" : "starts with the wrong code");
             clocks.restartAt(random.nextLong(1, MOST_UPTIME_MICROS));

@@ -19,6 +19,9 @@ final class Exchange {
 
     private final boolean wantsBody;
     private final boolean oldClient;
+    private final boolean posts;
+    private boolean awaitsContinue;
+    private boolean begun;
     private boolean last;
     private @Nullable Route route;
 
@@ -31,6 +34,8 @@ final class Exchange {
     Exchange(HttpRequest head) {
         wantsBody = !head.method().equals(HttpMethod.HEAD);
         oldClient = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+        posts = head.method().equals(HttpMethod.POST);
+        awaitsContinue = HttpUtil.is100ContinueExpected(head);
         last = !HttpUtil.isKeepAlive(head);
     }
 
@@ -63,7 +68,22 @@ final class Exchange {
     void run(Consumer<Reply> done) {
         byte[] body = Objects.requireNonNull(arriving).join();
         arriving = null;
+        begun = true;
         Objects.requireNonNull(route).handler().handle(body, done);
+    }
+
+    /** True once, for a client that waits to be told to send its body. */
+    boolean takeContinue() {
+        boolean due = awaitsContinue;
+        awaitsContinue = false;
+        return due;
+    }
+
+    /** Stands in for its own reply. Only a request that has changed nothing can be refused with this code. */
+    Reply failure(Code code, String reason) {
+        return begun && posts && !Objects.requireNonNull(route).reads()
+                ? Reply.failure(Code.OUTCOME_UNKNOWN, reason + ", and the call may have taken effect")
+                : Reply.failure(code, reason);
     }
 
     /** The first reply stands. */

@@ -19,6 +19,7 @@ public final class HttpBudget {
     private final List<Share> shares = new CopyOnWriteArrayList<>();
     private final AtomicLong toldBytes = new AtomicLong();
     private final AtomicLong runningLargeBytes = new AtomicLong();
+    private final AtomicLong stirs = new AtomicLong();
     private volatile long roomBytes;
 
     public HttpBudget(int connections, long roomBytes) {
@@ -36,6 +37,15 @@ public final class HttpBudget {
         if (Math.abs(bytes - roomBytes) >= STEP_BYTES) {
             roomBytes = bytes;
         }
+    }
+
+    /** Notes that a client of a draining lane is busy. It may use a connection on any other lane next. */
+    void stir() {
+        stirs.incrementAndGet();
+    }
+
+    long stirs() {
+        return stirs.get();
     }
 
     int connections() {
@@ -59,6 +69,11 @@ public final class HttpBudget {
      */
     boolean mayTake(long declaredBytes) {
         return declaredBytes <= SMALL_BODY_BYTES || runningLargeBytes.get() < roomBytes / 4;
+    }
+
+    /** Whether it could be held even with nothing beside it. */
+    boolean hasRoomFor(Reply reply) {
+        return reply.body().length <= SMALL_BODY_BYTES || HeapBytes.of(reply.body().length) + STEP_BYTES <= roomBytes;
     }
 
     void began(int bodyBytes) {

@@ -3,6 +3,7 @@ package dev.stillframe.server.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.server.net.HalfClose;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,6 +19,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
     private static final Reply NO_ROOM =
             Reply.failure(Code.OVERLOADED, "this node has no room for more request bodies");
+    private static final String NO_ROOM_FOR_REPLY = "this node has no room for so large a reply";
     private static final int MAX_PIPELINED = 1_024;
     private static final int MAX_STALL_S = 30;
     private static final int MAX_IDLE_S = 600;
@@ -57,6 +60,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private int stalledSeconds;
     private boolean takesRequests = true;
     private boolean inputEnded;
+    private boolean outputEnded;
     private boolean flushQueued;
     private boolean closed;
 
@@ -77,6 +81,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     boolean owesReplies() {
         return unsentReplies > 0 || !(exchanges.isEmpty() || exchanges.element().equals(reading));
+    }
+
+    /** Whether a request has begun to arrive, or has yet to be answered. */
+    boolean isInUse() {
+        return owesReplies() || (takesRequests && decoder.isMidRequest());
     }
 
     @Override
@@ -111,16 +120,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } catch (Refusal refusal) {
             exchange.finish(refusal.reply());
         }
-        if (HttpUtil.is100ContinueExpected(head)) {
-            if (exchange.reply() != null) {
-                exchange.makeLast(); // Nobody can tell whether the body will still come.
-                takesRequests = false;
-            } else if (exchanges.size() == 1) {
-                channel.writeAndFlush(
-                        channel.alloc().directBuffer(CONTINUE.length).writeBytes(CONTINUE));
-            }
+        if (exchange.reply() != null && exchange.takeContinue()) {
+            exchange.makeLast(); // Nobody can tell whether the body will still come.
+            takesRequests = false;
         }
+        inviteBody();
         changed(exchange, 0);
+    }
+
+    /** A {@code 100 Continue} belongs to the next reply, so it waits for those before. */
+    private void inviteBody() {
+        if (reading != null && reading.equals(exchanges.peek()) && reading.takeContinue()) {
+            channel.writeAndFlush(channel.alloc().directBuffer(CONTINUE.length).writeBytes(CONTINUE));
+        }
     }
 
     private void receive(Exchange exchange, HttpContent content) {
@@ -149,8 +161,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             exchange.run(reply -> {
                 running--;
                 server.budget().ended(bodyBytes);
-                exchange.finish(reply);
-                changed(exchange, before);
+                if (exchange.reply() == null) {
+                    // To shed this one would close the connection, with no word to any of its requests.
+                    boolean fits = server.budget().hasRoomFor(reply);
+                    exchange.finish(fits ? reply : exchange.failure(Code.OVERLOADED, NO_ROOM_FOR_REPLY));
+                    changed(exchange, before);
+                }
             });
         }
         regulate();
@@ -176,6 +192,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         exchange.makeLast();
         exchange.finish(reply);
         changed(exchange, before);
+    }
+
+    /** Answers every request that is still open, since the node is about to stop. */
+    void abandon() {
+        takesRequests = false;
+        waiting.clear();
+        for (Exchange exchange : List.copyOf(exchanges)) {
+            long before = exchange.heldBytes();
+            exchange.finish(exchange.failure(Code.UNAVAILABLE, "this node is stopping"));
+            changed(exchange, before);
+        }
+        reading = null;
     }
 
     private void changed(Exchange exchange, long bytesBefore) {
@@ -210,6 +238,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
             write(exchanges.remove(), reply);
         }
+        inviteBody();
         channel.flush();
         if (mayRunNext()) {
             channel.eventLoop().execute(this::runWaiting); // As an event, so that the engine's turn follows it.
@@ -236,7 +265,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Stops reading from a client that is too far ahead, and closes once nothing more is owed or expected. */
     void regulate() {
         if (!takesRequests && exchanges.isEmpty() && unsentReplies == 0) {
-            close();
+            linger();
         } else if (!inputEnded) { // To read again then would throw, and cost the client the replies that it is owed.
             // Or a client that always has a request in the pipeline would never leave.
             boolean emptying = leaving && reading == null;
@@ -245,6 +274,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 moveQueued = true;
                 channel.eventLoop().execute(this::move);
             }
+        }
+    }
+
+    /**
+     * A closed socket answers whatever still arrives with a reset, which destroys the replies that the client has yet to
+     * read. So it only ends its own side, and throws input away until the client has ended too (RFC 9112, 9.6).
+     */
+    private void linger() {
+        if (inputEnded) {
+            close();
+        } else if (!outputEnded && !closed) {
+            outputEnded = true;
+            server.stirred();
+            HalfClose.endOutput(channel);
+            channel.config().setAutoRead(true);
         }
     }
 
@@ -280,7 +324,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         seat.closeGap();
         if (takesRequests && channel.config().isAutoRead() && decoder.waitedTooLong()) {
             giveUp(RequestDecoder.TOO_SLOW);
-        } else if (quietSeconds > MAX_IDLE_S || (unsentReplies > 0 && stalledSeconds++ > MAX_STALL_S)) {
+        } else if (quietSeconds > (outputEnded ? MAX_STALL_S : MAX_IDLE_S)
+                || (unsentReplies > 0 && stalledSeconds++ > MAX_STALL_S)) {
             close();
         }
     }

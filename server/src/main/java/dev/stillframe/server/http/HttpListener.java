@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's HTTP port. It numbers the connections without gaps, and deals them by number to the servers: new ones to all,
@@ -21,21 +22,32 @@ public final class HttpListener {
     private final List<HttpServer> servers;
     private final IntSupplier inUse;
     private final HttpBudget budget;
-    private final Channel socket;
+    private final InetSocketAddress address;
     private final BitSet numbers = new BitSet();
+    private @Nullable Channel socket;
+    private boolean closed;
     private volatile int open;
 
-    /** Starts to listen, on the first server's loop, which the caller must still own. */
     public HttpListener(InetSocketAddress address, List<HttpServer> servers, IntSupplier inUse, HttpBudget budget) {
         this.servers = servers;
         this.inUse = inUse;
         this.budget = budget;
-        this.socket = servers.getFirst().transport().accept(address, this::place);
+        this.address = address;
+    }
+
+    /** Starts to listen, unless it has been closed. For the thread that owns the first server's loop. */
+    public synchronized void listen() {
+        if (!closed) {
+            socket = servers.getFirst().transport().accept(address, this::place);
+        }
     }
 
     /** Any thread may call this. */
-    public void close() {
-        var _ = socket.close();
+    public synchronized void close() {
+        closed = true;
+        if (socket != null) {
+            var _ = socket.close();
+        }
     }
 
     /** Any thread may ask. */

@@ -26,7 +26,9 @@ public final class HttpServer {
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 256 << 10);
 
     private static final long QUIET_NANOS = 500_000_000;
-    private static final long LONGEST_LINGER_NANOS = 4_000_000_000L;
+
+    /** A second before the node must have stopped. */
+    private static final long LAST_REPLIES_NANOS = 9_000_000_000L;
 
     private final Transport transport;
     private final Tls tls;
@@ -43,7 +45,7 @@ public final class HttpServer {
     private boolean draining;
     private long requestCount;
     private int activeConnections;
-    private long drainedRequestCount;
+    private long seenStirs;
     private long drainNanos;
     private long quietSinceNanos;
 
@@ -99,21 +101,29 @@ public final class HttpServer {
 
     /**
      * Closes the last connections of a draining server, and says so, once their clients have gone quiet. To close an idle
-     * connection sooner would leave a client that is just reusing it in doubt about its update.
+     * connection sooner would leave a client that is just reusing it in doubt about its update. When time is up,
+     * it answers whatever is still open.
      */
     public boolean finishDraining(long nowNanos) {
-        if (requestCount > drainedRequestCount) {
-            drainedRequestCount = requestCount;
+        if (budget.stirs() != seenStirs) {
+            seenStirs = budget.stirs();
             quietSinceNanos = nowNanos;
         }
-        boolean inUse = !connections.isEmpty()
-                && nowNanos - quietSinceNanos < QUIET_NANOS
-                && nowNanos - drainNanos < LONGEST_LINGER_NANOS;
-        if (inUse || owesReplies()) {
-            return false;
+        boolean late = nowNanos - drainNanos >= LAST_REPLIES_NANOS;
+        if (late) {
+            List.copyOf(connections).forEach(HttpConnection::abandon);
         }
-        List.copyOf(connections).forEach(HttpConnection::close);
-        return true;
+        if (late || nowNanos - quietSinceNanos >= QUIET_NANOS) {
+            connections.stream().filter(each -> !each.isInUse()).toList().forEach(HttpConnection::close);
+        }
+        return connections.isEmpty();
+    }
+
+    /** A request has begun, or a connection has had its last reply. */
+    void stirred() {
+        if (draining) {
+            budget.stir();
+        }
     }
 
     boolean owesReplies() {
@@ -184,6 +194,7 @@ public final class HttpServer {
 
     Route route(HttpRequest head) {
         requestCount++;
+        stirred();
         Targets.shorten(head);
         return router.apply(head);
     }

@@ -7,13 +7,14 @@ import java.util.function.Consumer;
  *
  * @param bodyLimit {@code maxBodyBytes}, as a refusal names it
  * @param sideBySide the request waits while its connection has this many running
+ * @param reads whether it changes nothing, though it is a POST
  */
-public record Route(int maxBodyBytes, String bodyLimit, Handler handler, int sideBySide) {
+public record Route(int maxBodyBytes, String bodyLimit, Handler handler, int sideBySide, boolean reads) {
     /** Too few to fill any of a node's queues for reads or reports, so that no one connection gets others refused. */
     private static final int FEW = 16;
 
     public Route(int maxBodyBytes, String bodyLimit, Handler handler) {
-        this(maxBodyBytes, bodyLimit, handler, FEW);
+        this(maxBodyBytes, bodyLimit, handler, FEW, false);
     }
 
     /** Replies exactly once, on the thread that called it, now or later. */
@@ -27,6 +28,10 @@ public record Route(int maxBodyBytes, String bodyLimit, Handler handler, int sid
     }
 
     public Route withSideBySide(int requests) {
-        return new Route(maxBodyBytes, bodyLimit, handler, requests);
+        return new Route(maxBodyBytes, bodyLimit, handler, requests, reads);
+    }
+
+    public Route asRead() {
+        return new Route(maxBodyBytes, bodyLimit, handler, sideBySide, true);
     }
 }

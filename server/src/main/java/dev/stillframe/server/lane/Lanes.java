@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -39,7 +40,6 @@ public final class Lanes {
     private final LanesInUse inUse;
     private final HttpListener listener;
 
-    /** Starts to listen. */
     public Lanes(int count, InetSocketAddress address, HttpBudget budget, Setup setup) {
         inUse = new LanesInUse(count, System.nanoTime());
         lanes = IntStream.range(0, count)
@@ -48,6 +48,11 @@ public final class Lanes {
         listener = new HttpListener(address, lanes.stream().map(HttpLane::http).toList(), inUse::count, budget);
         lanes.forEach(lane -> lane.start(false));
         new HttpLane("slow-lane", setup, budget, new LanesInUse(1, System.nanoTime()), stats).start(true);
+    }
+
+    /** The future fails if the port cannot be opened. */
+    public CompletableFuture<Void> listen() {
+        return CompletableFuture.runAsync(listener::listen, lanes.getFirst());
     }
 
     /** Refuses new connections, and closes each of the others after its next reply. */

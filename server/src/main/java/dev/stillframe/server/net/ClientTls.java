@@ -2,7 +2,9 @@ package dev.stillframe.server.net;
 
 import dev.stillframe.cluster.PemFile;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -49,6 +51,7 @@ final class ClientTls extends ChannelDuplexHandler {
 
     private long bio;
     private boolean inputEnded;
+    private boolean outputEnded;
     private @Nullable Future<?> handshakeTimeout;
 
     ClientTls(Identity identity) {
@@ -213,12 +216,19 @@ final class ClientTls extends ChannelDuplexHandler {
      */
     @Override
     public void close(ChannelHandlerContext channel, ChannelPromise promise) {
-        if (ssl != 0 && SSL.isInInit(ssl) == 0) {
+        sendCloseNotify(channel);
+        channel.executor().execute(() -> channel.flush().close(promise));
+    }
+
+    /** The future ends once the socket has taken it. */
+    ChannelFuture sendCloseNotify(ChannelHandlerContext channel) {
+        if (ssl != 0 && SSL.isInInit(ssl) == 0 && !outputEnded) {
+            outputEnded = true;
             SSL.shutdownSSL(ssl);
             SSL.clearError();
             sendOwn(channel);
         }
-        channel.executor().execute(() -> channel.flush().close(promise));
+        return channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
     }
 
     private void sendOwn(ChannelHandlerContext channel) {

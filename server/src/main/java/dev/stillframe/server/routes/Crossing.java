@@ -19,6 +19,7 @@ record Crossing(Executor lane, Executor replicaThread) {
                 route.maxBodyBytes(),
                 route.bodyLimit(),
                 (body, done) -> ask(reply -> route.handler().handle(body, reply), done),
-                route.sideBySide());
+                route.sideBySide(),
+                route.reads());
     }
 }

@@ -49,7 +49,7 @@ public final class Routes implements Function<HttpRequest, Route> {
         if (update || path.startsWith(READ)) {
             String target = path.substring((update ? UPDATE : READ).length());
             Route call = calls.route(update, target, head.headers(), access.caller(head.headers()));
-            return post(head, update ? call.withSideBySide(UPDATES_SIDE_BY_SIDE) : call);
+            return post(head, update ? call.withSideBySide(UPDATES_SIDE_BY_SIDE) : call.asRead());
         }
         if (path.equals("/v1/health")) {
             return get(head, (_, done) -> done.accept(health.reply()));

@@ -24,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Well and badly behaved clients on real sockets. Time passes only when a test sweeps. */
@@ -54,8 +55,14 @@ class HttpServerTest {
                         };
                     case "/hold" -> (body, done) -> held.add(() -> done.accept(Reply.json(body)));
                     case "/large" -> (_, done) -> done.accept(Reply.json(new byte[256 << 10]));
+                    case "/huge" -> (_, done) -> done.accept(Reply.json(new byte[8 << 20]));
                     default -> throw new Refusal(Code.NOT_FOUND, "no such path");
                 });
+    }
+
+    @BeforeEach
+    void listen() {
+        listener.listen();
     }
 
     @AfterEach
@@ -298,6 +305,83 @@ class HttpServerTest {
         assertThat(server.finishDraining(800 * millis)).isFalse();
         assertThat(server.finishDraining(900 * millis)).isTrue();
         assertThat(idle.awaitClose()).isEmpty();
+    }
+
+    @Test
+    void aDrainWaitsForARequestThatIsStillArriving() {
+        String request = post("/echo", "<whole>");
+        var slow = new Client().send(request.substring(0, request.length() - 3));
+        until(() -> gauge("http_buffered_bytes") > 0);
+
+        server.drain(0);
+        assertThat(server.finishDraining(0)).isFalse();
+        assertThat(server.finishDraining(5_000_000_000L)).isFalse();
+
+        assertThat(slow.send(request.substring(request.length() - 3)).awaitClose())
+                .endsWith("<whole>");
+    }
+
+    @Test
+    void aDrainThatRunsOutOfTimeAnswersWhatIsOpen() {
+        var client = new Client()
+                .send("GET /hold HTTP/1.1\r\n\r\n" + post("/hold", "").repeat(16));
+        until(() -> held.size() == 16);
+
+        server.drain(0);
+        until(() -> server.finishDraining(9_000_000_000L));
+        held.forEach(Runnable::run);
+
+        String[] replies = client.awaitClose().split("HTTP/1.1 ", -1);
+        assertThat(replies).hasSize(1 + 17);
+        assertThat(replies[1]).contains("unavailable");
+        assertThat(replies[2]).contains("outcome_unknown");
+        assertThat(replies[17]).contains("unavailable");
+    }
+
+    @Test
+    void aPipelinedRequestIsToldToContinueOnceItsTurnComes() {
+        var client = new Client()
+                .send(post("/hold", "<1>")
+                        + "POST /echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\n");
+        until(() -> held.size() == 1 && server.requestCount() == 2);
+        held.getFirst().run();
+
+        assertThat(client.await("100 Continue")).containsSubsequence("<1>", "100 Continue");
+        client.send("<2>").await("<2>");
+    }
+
+    @Test
+    void whatAClientSendsAfterItsLastRequestDestroysNoReply() {
+        var client = new Client();
+        client.channel.config().setAutoRead(false);
+        client.send("POST /large HTTP/1.1\r\nConnection: close\r\nContent-Length: 0\r\n\r\n");
+        until(() -> server.requestCount() == 1 && gauge("http_buffered_bytes") == 0);
+        IntStream.range(0, 10).forEach(_ -> transport.loop().runNow());
+        client.send("\r\n");
+        IntStream.range(0, 10).forEach(_ -> transport.loop().runNow());
+        client.channel.config().setAutoRead(true);
+
+        assertThat(client.awaitClose().length()).isGreaterThan(256 << 10);
+        until(() -> gauge("http_connections") == 0);
+    }
+
+    @Test
+    void aClientThatNeverEndsItsSideIsClosed() {
+        var client = new Client();
+        client.channel.config().setAutoRead(false);
+        client.send("GET /echo HTTP/1.0\r\n\r\n");
+        until(() -> echoes == 1 && gauge("http_buffered_bytes") == 0);
+
+        IntStream.range(0, 31).forEach(_ -> server.sweep());
+
+        until(() -> gauge("http_connections") == 0);
+    }
+
+    @Test
+    void aReplyThatNoRoomHoldsIsAFailureAndTheConnectionLives() {
+        var client = new Client().send("GET /huge HTTP/1.1\r\n\r\n" + post("/huge", "") + post("/echo", "<next>"));
+
+        assertThat(client.await("<next>")).containsSubsequence("overloaded", "outcome_unknown");
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Three servers, which the test's thread polls in turn. Each replies with the body and its own number, a turn late. */
@@ -43,6 +44,11 @@ class MovingConnectionsTest {
         Route echo = Route.withSmallBody((body, done) ->
                 owed.add(() -> done.accept(Reply.json("<" + new String(body, UTF_8) + " at " + number + ">"))));
         return new HttpServer(new Transport(), new Tls.Off(), budget, _ -> echo);
+    }
+
+    @BeforeEach
+    void listen() {
+        listener.listen();
     }
 
     @AfterEach

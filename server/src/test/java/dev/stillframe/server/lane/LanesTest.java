@@ -67,6 +67,7 @@ class LanesTest {
                 this::hang,
                 stuck::add);
         lanes = new Lanes(count, address, new HttpBudget(100, ROOM_BYTES), setup);
+        lanes.listen().join();
     }
 
     private static Route.Handler handler(HttpLane lane, String method) {

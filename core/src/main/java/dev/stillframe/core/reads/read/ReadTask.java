@@ -27,6 +27,7 @@ import dev.stillframe.core.runtime.frame.Choice;
 import dev.stillframe.core.runtime.frame.Verdict;
 import dev.stillframe.core.runtime.metrics.Counter;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,7 +132,7 @@ final class ReadTask extends Task {
         if (sender == Sender.LOCAL && rounds == null && lane.prefersReader(request)) {
             state = State.AT_READER;
             reviewAt = Long.MAX_VALUE;
-            lane.toReplica(() -> reads.toReader(work, deadlineAt, outcome -> lane.post(() -> backFromReader(outcome))));
+            lane.toReplica(() -> reads.toReader(work, deadlineAt, outcome -> passOn(outcome, this::backFromReader)));
         } else {
             begin(isFresh());
         }
@@ -145,6 +146,21 @@ final class ReadTask extends Task {
             lane.reviewIn(this, PATIENCE_MICROS);
             wake();
         }
+    }
+
+    /**
+     * For the replica's thread. The node that ran the read may have room for a longer answer than this one has. A proof
+     * comes on top of the limit.
+     */
+    private void passOn(Outcome outcome, Consumer<Outcome> onLane) {
+        long mostBytes = reads.node.memory().answerBytes();
+        Outcome fitting = outcome instanceof Outcome.Replied replied
+                        && replied.response() instanceof Answer answer
+                        && answer.json().length > mostBytes
+                        && !request.proof()
+                ? Outcome.refused(Json.tooLong(request.service() + "." + request.method(), mostBytes))
+                : outcome;
+        lane.post(() -> onLane.accept(fitting));
     }
 
     /** During an upgrade, another node may not know a method or an argument that this node's group does. */
@@ -383,7 +399,7 @@ final class ReadTask extends Task {
         } else if (!offered) {
             offered = true;
             offerOpen = true;
-            lane.toReplica(() -> reads.toAnother(work, deadlineAt, outcome -> lane.post(() -> offerEnded(outcome))));
+            lane.toReplica(() -> reads.toAnother(work, deadlineAt, outcome -> passOn(outcome, this::offerEnded)));
         }
     }
 

@@ -1,0 +1,32 @@
+package dev.stillframe.server;
+
+import dev.stillframe.cluster.ClusterException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SocketChannel;
+
+/**
+ * Keeps a starting node's HTTP port shut until it is ready, since a proxy sends calls to whatever listens, and takes a refused
+ * connection elsewhere. A node that may not get ready by itself opens soon all the same, for its operator.
+ */
+final class Opening {
+    private static final long ALONE_NANOS = 2_000_000_000L;
+    private static final long LONGEST_NANOS = 6_000_000_000L;
+
+    private Opening() {}
+
+    /** Fails now if the port could not be opened later. */
+    static void requireFree(InetSocketAddress address) {
+        try (SocketChannel probe = SocketChannel.open()) {
+            probe.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address);
+        } catch (IOException | IllegalArgumentException e) {
+            throw ClusterException.of("cannot listen on " + address.getHostString() + ":" + address.getPort(), e);
+        }
+    }
+
+    /** @param inTouch whether it has heard a running peer, and so is catching up */
+    static boolean isDue(boolean ready, boolean inTouch, long waitedNanos) {
+        return ready || waitedNanos >= (inTouch ? LONGEST_NANOS : ALONE_NANOS);
+    }
+}
