@@ -84,6 +84,7 @@ final class NodeLoop {
     private long borrowedBytes = -1;
     private final String greeting;
     private final long startedNanos;
+    private boolean alone;
     private boolean listening;
     private boolean stopping;
     private boolean restarting;
@@ -157,6 +158,7 @@ final class NodeLoop {
                 heap.adjust(snapshotBytes);
             });
         };
+        alone |= settings.hasGroup() && settings.topology().replicas() == 1;
         startedNanos = System.nanoTime();
         greeting = "%s serves %s (Stillframe %s, pid %s, heap %s MiB, store %s MiB, %s lanes, %s, TLS %s)"
                 .formatted(
@@ -307,7 +309,8 @@ final class NodeLoop {
     }
 
     private void listenIfDue() {
-        if (!listening && Opening.isDue(replica.isReady(), replica.clockMicros() > 0, turnNanos - startedNanos)) {
+        if (!listening
+                && Opening.isDue(replica.isReady(), replica.clockMicros() > 0, alone, turnNanos - startedNanos)) {
             listening = true;
             var _ = lanes.listen().whenComplete((_, failure) -> {
                 if (failure != null) {
@@ -400,6 +403,7 @@ final class NodeLoop {
 
         @Override
         public void linkDown(int node) {
+            alone |= settings.topology().nodes() > node && settings.topology().areSiblings(node, settings.self());
             Halt.onFailure(() -> replica.linkDown(node));
         }
     }

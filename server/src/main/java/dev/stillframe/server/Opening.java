@@ -25,8 +25,11 @@ final class Opening {
         }
     }
 
-    /** @param inTouch whether it has heard a running peer, and so is catching up */
-    static boolean isDue(boolean ready, boolean inTouch, long waitedNanos) {
-        return ready || waitedNanos >= (inTouch ? LONGEST_NANOS : ALONE_NANOS);
+    /**
+     * @param inTouch whether it has heard a running peer, and so is catching up
+     * @param alone whether it is the only replica of its group, or has failed to reach another
+     */
+    static boolean isDue(boolean ready, boolean inTouch, boolean alone, long waitedNanos) {
+        return ready || (inTouch ? waitedNanos >= LONGEST_NANOS : alone || waitedNanos >= ALONE_NANOS);
     }
 }

@@ -3,6 +3,7 @@ package dev.stillframe.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.Member;
 import java.io.IOException;
 import java.net.Socket;
@@ -15,11 +16,14 @@ import org.junit.jupiter.api.io.TempDir;
 class StartingPortTest {
     /** A slow machine only makes the time longer. */
     @Test
-    void aNodeThatIsNotReadyGivesItsPeersTimeBeforeItTakesCalls(@TempDir Path dir) {
-        ClusterFolder folder = TestCluster.plan(1, 3).create(dir.resolve("cluster"));
-        Member member = folder.config().member(0);
+    void aReaderThatIsNotReadyGivesItsPeersTimeBeforeItTakesCalls(@TempDir Path dir) {
+        ClusterFolder folder = TestCluster.plan(1, 1)
+                .withReaders(1)
+                .withFirstPort(FreePorts.find(4))
+                .create(dir.resolve("cluster"));
+        Member member = folder.config().member(1);
         var withoutLinksNanos = new AtomicLong(System.nanoTime());
-        Process node = Cli.start("node", folder.node(0).path());
+        Process node = Cli.start("node", folder.node(1).path());
         try {
             TestCluster.eventually("it takes calls", () -> {
                 long nowNanos = System.nanoTime();
