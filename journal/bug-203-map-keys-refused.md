@@ -8,3 +8,7 @@
   answer's fields in a copy without them.
 - **Test.** `MapKeysTest` and `SessionTest`, which failed without the fix. `AnyValues` no longer leaves such keys out. `testkit-cannot-read-keys` passes.
 - **Cost.** One more pass over each argument. A text with half a pair must now be well-formed UTF-8 throughout.
+
+Row 141 also had `status` with a revoked key calling a healthy cluster stuck. That was mended earlier: a node that turns the key away is
+`unknown`, and the command names `admin.key`. `OldFoldersTest.aRevokedKeyMakesNoNodeLookDown` failed with that undone, and the script
+`status-with-revoked-key` passes.

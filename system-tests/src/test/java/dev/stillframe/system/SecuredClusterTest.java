@@ -267,6 +267,7 @@ class SecuredClusterTest {
         try (var other = new LocalCluster(plan.create(dir.resolve("other")), TestCluster.OPTIONS)) {
             other.start(2);
             eventually("it has tried to join", () -> log(other.logFile(2)).contains("cannot reach g0-r0"));
+            eventually("it answers", () -> !other.admin().status(2).isDown());
 
             assertThat(other.admin().status(2).json().at("/gauges/links").asInt(-1))
                     .isZero();
