@@ -24,6 +24,7 @@ class BusyRepairTest {
             static final Table<Integer, String> ROWS = Table.of("rows", Integer.class, String.class);
 
             @Exposed public static void put(Update cx, int key) { cx.put(ROWS, key, "x".repeat(20_000)); }
+            @Exposed public static void touch(Update cx) { cx.put(ROWS, -1, "x"); }
             """);
 
     private final Stage stage = new Stage(JAR, 1, Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 1 << 20), HEAP_BYTES, 1);
@@ -78,6 +79,22 @@ class BusyRepairTest {
         replies.clear();
         write(100);
         assertThat(replies).map(reply -> stage.await(reply).code()).containsOnly("ok");
+    }
+
+    @Test
+    void smallUpdatesGoOnMeanwhileAndLargeOnesSlowly() {
+        returnOverALinkOf(1_300_000);
+        write(500);
+        replies.clear();
+        for (int round = 0; round < 8; round++) {
+            write(50);
+            assertThat(stage.update(leader.node(), "shop.touch", "{}").code()).isEqualTo("ok");
+        }
+
+        assertThat(victim.replica().counters().get(Counter.STATE_TRANSFERS)).isZero();
+        assertThat(replies)
+                .filteredOn(reply -> stage.await(reply).code().equals("ok"))
+                .hasSizeBetween(3, 20);
     }
 
     private void returnOverALinkOf(long micros) {

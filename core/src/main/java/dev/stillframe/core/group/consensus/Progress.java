@@ -130,7 +130,7 @@ final class Progress {
             if (compacted && awaitedIndex == NOT_AWAITED) {
                 // Or a busy log would move past each copy of the state before it had arrived.
                 awaitedIndex = entries.lastIndex();
-                awaitedMicros = member.nowMicros();
+                awaitedMicros = member.monotonicMicros();
             }
         }
     }

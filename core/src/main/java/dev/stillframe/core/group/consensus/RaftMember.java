@@ -125,6 +125,11 @@ final class RaftMember {
         return nowMicros;
     }
 
+    /** The host's clock, for times that others compare with their own. */
+    long monotonicMicros() {
+        return hostMicros;
+    }
+
     long term() {
         return log.vote().term();
     }

@@ -30,6 +30,7 @@ import java.util.stream.Collectors;
 final class Room {
     // In percent of the limit.
     private static final int CLIENT_RESERVE = 5;
+    private static final int LENT_RESERVE = 7;
     private static final int HANDLER_RESERVE = 10;
     private static final int DELETE_RESERVE = 15;
 
@@ -66,11 +67,13 @@ final class Room {
 
     /**
      * A message that is {@code inTheWay} of one that would make room may put rows into the reserve. Any other may do so as
-     * far as the group's own queues take the place of rows, since those may go only once it has run.
+     * far as the group's own queues take the place of rows, since those may go only once it has run, but stops sooner.
      */
     static void checkHandler(Leading leading, Cut cut, Trial.Ready ready, Letter letter, boolean inTheWay)
             throws Refusal {
-        long lentBytes = inTheWay ? Long.MAX_VALUE : cut.run().bytesBefore(Space.OUTGOING);
+        long mostLentBytes = leading.node().settings().heapShareBytes(Limit.STATE_HEAP_PERCENT) / 100 * LENT_RESERVE;
+        long lentBytes =
+                inTheWay ? Long.MAX_VALUE : Math.min(mostLentBytes, cut.run().bytesBefore(Space.OUTGOING));
         checkMemory(leading, cut, ready, letter.callback() != null, HANDLER_RESERVE, lentBytes);
     }
 
@@ -103,7 +106,7 @@ final class Room {
 
     /** The log that is kept for a replica under repair is a queue too, to which every update adds. */
     static void checkQueues(Leading leading, Cut cut, Trial.Ready ready, Sender sender) throws Refusal {
-        leading.repairs().check();
+        leading.repairs().check(ready.execution());
         if (ready.inputs().failure() != null
                 || ready.execution().transaction().postings().isEmpty()) {
             return;
