@@ -85,7 +85,9 @@ final class VoterDispatcher {
                 }
             }
             case SHARD_MOVE -> {
-                if (proposer != null && !proposer.rejoiner().isApart()) {
+                if (proposer != null && proposer.rejoiner().isApart()) {
+                    proposer.rejoiner().receive(MoveNote.read(in));
+                } else if (proposer != null) {
                     proposer.mover().receive(MoveNote.read(in));
                 }
             }

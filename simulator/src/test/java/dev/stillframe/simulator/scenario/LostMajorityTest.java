@@ -172,6 +172,72 @@ class LostMajorityTest {
         assertThat(stage.warnings()).isEmpty();
     }
 
+    /** Each holds a part of the rows, and only g2 remembers. {@code killMs} is when a leader dies as they rejoin, if ever. */
+    @ParameterizedTest
+    @CsvSource({"0, 1, 0, 0", "1, 1, 0, 0", "0, 3, 0, 0", "0, 1, 0, 30", "0, 1, 1, 30", "0, 1, 0, 55", "0, 1, 1, 55"})
+    void twoGroupsThatLostOneMergeKeepEveryRow(int mergedIn, int shards, int victim, int killMs) {
+        forEachKey("orders.count");
+        forEachKey("counts.later");
+        lose(
+                () -> {
+                    move("counts-" + (1 - mergedIn), 1 - mergedIn, mergedIn);
+                    reshard(mergedIn, 1);
+                    reshard(mergedIn, shards);
+                },
+                0,
+                1);
+        if (killMs > 0) {
+            cluster.machines().stream().filter(machine -> !machine.isUp()).forEach(Machine::start);
+            cluster.timeline()
+                    .runUntil(
+                            () -> stage.warnings().stream().anyMatch(text -> text.contains("brought together")),
+                            20_000_000);
+            stage.runFor(killMs - 30);
+            cluster.awaitLeader(victim).kill();
+            stage.runFor(1_000);
+        }
+        startAll();
+
+        forEachKey("orders.count");
+        stage.runFor(45_000);
+
+        assertThat(counts()).containsOnly("3");
+        assertThat(stage.warnings()).isEmpty();
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void aGroupThatIsApartGivesUpAMoveToADeadOne() {
+        move("audit", 2, 0);
+        cluster.group(2).forEach(Machine::kill);
+        stage.administer(0, 0, new Command.MoveShard("audit", 2)).body();
+        lose(() -> {}, 0);
+        force(0);
+
+        assertThat(stage.administer(
+                                0, 0, new Command.WriteOff(2, cluster.topology().epoch()))
+                        .body()
+                        .get("waiting"))
+                .isEmpty();
+    }
+
+    /** Release 0.2.0 removed a group in which a removed service with no rows had lain. */
+    @Test
+    void aRemovedServiceWhoseGroupIsGoneKeepsNoGroupApart() {
+        move("audit", 2, 0);
+        cluster.deploy(largerJar(), 1);
+        cluster.deploy(JAR, 1);
+        List<Machine> leaving = cluster.group(2);
+        cluster.begin(NextEpoch.removeGroup(cluster.topology(), 2));
+        leaving.forEach(Machine::kill);
+        cluster.machines().stream().filter(Machine::isUp).forEach(machine -> machine.hear(cluster.topology()));
+        lose(() -> {}, 0);
+        force(0);
+        stage.runFor(3_000);
+
+        assertThat(stage.update(0, "audit.add", "{}").outcome()).isEqualTo("1");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aRemovedServiceHasOneHomeWhenItReturns(int group) {

@@ -7,12 +7,12 @@ import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.state.Rows;
-import dev.stillframe.core.runtime.frame.Hold;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One term's part as the source of moves. It answers each word from the target with whatever that needs next. */
@@ -46,12 +46,12 @@ final class Departures {
     private final Ledger ledger;
     private final Leaders leaders;
     private final Steps steps;
-    private final Hold hold;
+    private final LongConsumer released;
     private final Map<String, Watch> watches = new HashMap<>();
     private final Map<String, GivenUp> givenUp = new HashMap<>();
 
-    Departures(Node node, Ledger ledger, Leaders leaders, Steps steps, Hold hold) {
-        this.hold = hold;
+    Departures(Node node, Ledger ledger, Leaders leaders, Steps steps, LongConsumer released) {
+        this.released = released;
         this.node = node;
         this.ledger = ledger;
         this.leaders = leaders;
@@ -126,7 +126,7 @@ final class Departures {
         Move move = departure(arrival.shard(), arrival.id());
         if (move == null) {
             // The target will now acknowledge updates that a read of this group at an earlier frame would miss.
-            hold.releaseUnheld(ledger.certified().stamp());
+            released.accept(ledger.certified().stamp());
             tell(
                     arrival.peer(),
                     new MoveNote.Gone(

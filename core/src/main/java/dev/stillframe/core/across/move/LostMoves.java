@@ -2,6 +2,7 @@ package dev.stillframe.core.across.move;
 
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
@@ -17,8 +18,11 @@ public final class LostMoves {
      *
      * @param heldElsewhere whether another group names a shard as its own
      */
-    public static boolean clear(Steps.Edit edit, Node node, Predicate<String> heldElsewhere) {
+    public static boolean clear(Steps.Edit edit, Node node, Gathering gathering, Predicate<String> heldElsewhere) {
         for (Move move : Move.all(edit.state())) {
+            if (gathering.has(move)) {
+                continue;
+            }
             boolean claimed = move.phase() == Move.Phase.CLAIMED;
             if (move.isDeparture() || (claimed && !heldElsewhere.test(move.shard()))) {
                 move.forget(edit.state());
@@ -30,6 +34,11 @@ public final class LostMoves {
             }
         }
         return false;
+    }
+
+    /** Whether {@link #clear} has work for which it needs no other group's word. */
+    public static boolean canClearAlone(Rows state, Gathering gathering) {
+        return Move.all(state).stream().anyMatch(move -> move.phase() != Move.Phase.CLAIMED && !gathering.has(move));
     }
 
     /** Marks the rows of a shard that has left in the lost entries, for {@link #clear} to delete. */

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +48,15 @@ public final class Mover {
 
     /** {@code rearranged} hears when a shard has been paused or resumed here, or is known to lie elsewhere. */
     public Mover(Node node, Ledger ledger, Leaders leaders, Steps steps, Hold hold, Runnable rearranged) {
+        this(node, ledger, leaders, steps, hold::releaseUnheld, rearranged);
+    }
+
+    /** {@code released} hears the stamp at which a target is told that a shard is its own. */
+    Mover(Node node, Ledger ledger, Leaders leaders, Steps steps, LongConsumer released, Runnable rearranged) {
         this.node = node;
         this.ledger = ledger;
         this.steps = steps;
-        this.departures = new Departures(node, ledger, leaders, steps, hold);
+        this.departures = new Departures(node, ledger, leaders, steps, released);
         this.arrivals = new Arrivals(node, ledger, leaders, steps);
         this.forwarding = new Forwarding(node, ledger, leaders, steps);
         this.rearranged = rearranged;
@@ -74,9 +81,14 @@ public final class Mover {
     }
 
     public void turn() {
+        pursueOnly(_ -> true);
+        forwarding.turn();
+    }
+
+    void pursueOnly(Predicate<Move> wanted) {
         if (seenHeight != ledger.certified().height()) {
             seenHeight = ledger.certified().height();
-            notice(ledger.certified().state());
+            notice(ledger.certified().state(), wanted);
             Retirement.endIfPassedOver(ledger.certified().state(), node, steps);
         }
         if (!moves.isEmpty() && node.timers().isDue(repeatAt)) {
@@ -84,7 +96,6 @@ public final class Mover {
             node.timers().wakeAt(repeatAt);
             moves.values().forEach(this::pursue);
         }
-        forwarding.turn();
     }
 
     /**
@@ -209,14 +220,14 @@ public final class Mover {
     }
 
     /** Acts at once on each row that has changed, since a paused shard waits for every step. */
-    private void notice(Rows state) {
+    private void notice(Rows state, Predicate<Move> wanted) {
         byte[] row = state.get(Deployment.key());
         boolean changed = !Arrays.equals(row, deployment)
                 && forwarding.certified(Deployment.of(row).homes());
         deployment = row;
         Map<String, Move> before = moves;
         moves = new TreeMap<>();
-        Move.all(state).forEach(move -> moves.put(move.shard(), move));
+        Move.all(state).stream().filter(wanted).forEach(move -> moves.put(move.shard(), move));
         for (Move move : moves.values()) {
             Move old = before.get(move.shard());
             if (!move.equals(old)) {

@@ -1,6 +1,7 @@
 package dev.stillframe.core.across.rejoin;
 
 import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Homes.Home;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,8 +16,10 @@ final class Ownership {
     private final int self;
     private final Home own;
     private final Collection<Ties> others;
+    private final Topology topology;
 
-    Ownership(String shard, int firstGroup, Ties own, Collection<Ties> others) {
+    Ownership(String shard, int firstGroup, Ties own, Collection<Ties> others, Topology topology) {
+        this.topology = topology;
         this.shard = shard;
         this.firstGroup = firstGroup;
         this.self = own.group();
@@ -34,6 +37,16 @@ final class Ownership {
 
     boolean isSettledAs(Home home) {
         return own.equals(home);
+    }
+
+    /** The home of the latest copy that this group or one of the others has, if any has one. */
+    @Nullable
+    Home latestCopy() {
+        return Stream.concat(
+                        Stream.of(own).filter(_ -> isHeld()),
+                        claimants().stream().map(this::homeIn))
+                .max(Comparator.comparingLong(Home::epoch).thenComparingInt(home -> -home.group()))
+                .orElse(null);
     }
 
     /** Where the group must have it, or null if the others must be asked again. */
@@ -55,8 +68,9 @@ final class Ownership {
         if (latest.group() == self) {
             return latest;
         }
-        // If the group that took it has lost that too, the only rows are here.
-        return others.stream().anyMatch(ties -> ties.group() == latest.group() && ties.isApart())
+        // If the group that took it has lost that too, or is gone, the only rows are here.
+        return isGone(latest.group())
+                        || others.stream().anyMatch(ties -> ties.group() == latest.group() && ties.isApart())
                 ? new Home(self, latest.epoch() + 1)
                 : null;
     }
@@ -64,8 +78,9 @@ final class Ownership {
     private @Nullable Home whileNotHeld(Home latest) {
         List<Ties> claimants = claimants();
         if (claimants.isEmpty()) {
-            // It came here in the lost entries, and so did its rows. Or else it is on its way between two others.
-            return latest.group() == self ? latest : null;
+            // It came here in the lost entries, and so did its rows. Or it lay in a group that is gone. Or else it is
+            // on its way between two others.
+            return latest.group() == self || isGone(latest.group()) ? latest : null;
         }
         if (claimants.stream().allMatch(ties -> ties.isApart() && homeIn(ties).epoch() < latest.epoch())) {
             return null;
@@ -76,6 +91,10 @@ final class Ownership {
                 .max(Comparator.comparingLong(Home::epoch))
                 .orElseThrow();
         return held.epoch() >= own.epoch() ? held : own;
+    }
+
+    private boolean isGone(int group) {
+        return group < topology.groupBound() && !topology.hasGroup(group);
     }
 
     private List<Ties> claimants() {

@@ -1,5 +1,8 @@
 package dev.stillframe.core.across.rejoin;
 
+import dev.stillframe.core.across.move.Gathering;
+import dev.stillframe.core.across.move.LostMoves;
+import dev.stillframe.core.across.move.MoveNote;
 import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
@@ -36,6 +39,7 @@ public final class Rejoiner {
     private final Leaders leaders;
     private final Steps steps;
     private final LostReshardings reshardings;
+    private final Gathering gathering;
     private final long term;
     private final long begunAt;
     private final boolean apart;
@@ -52,6 +56,7 @@ public final class Rejoiner {
         this.leaders = leaders;
         this.steps = steps;
         this.reshardings = new LostReshardings(node, ledger, catalogs, leaders, steps);
+        this.gathering = new Gathering(node, ledger, leaders, steps);
         this.term = raft.term();
         this.begunAt = node.clock().now();
         this.apart = Setback.keepsApart(ledger.certified(), node.topology());
@@ -86,6 +91,13 @@ public final class Rejoiner {
         }
     }
 
+    /** For a term that is apart. */
+    public void receive(MoveNote note) {
+        if (!isOver() && !Setback.isUnnoticed(ledger.certified().state(), term, node.topology())) {
+            gathering.receive(note);
+        }
+    }
+
     public void turn() {
         if (isOver()) {
             raft.standAgain();
@@ -94,6 +106,7 @@ public final class Rejoiner {
         if (!apart || Setback.isUnnoticed(ledger.certified().state(), term, node.topology())) {
             return;
         }
+        gathering.turn();
         boolean due = node.timers().isDue(askAt);
         if (due) {
             askAt = node.now() + ASK_AGAIN_MICROS;
@@ -106,6 +119,9 @@ public final class Rejoiner {
             seenHeight = ledger.certified().height();
             if (!reshardings.pursue() && silentGroups().isEmpty()) {
                 steps.take("rejoining", 0, this::square);
+            } else if (LostMoves.canClearAlone(ledger.certified().state(), gathering)) {
+                // A move would keep a silent group from being removed.
+                steps.take("rejoining", 0, edit -> LostMoves.clear(edit, node, gathering, _ -> true));
             }
         }
     }
@@ -136,7 +152,8 @@ public final class Rejoiner {
                 .map(group -> Objects.requireNonNull(answers.get(group)))
                 .toList();
         try {
-            new Squaring(node, edit, catalog, ledger.tip().header().tally().ids(), others).advance(reshardings);
+            new Squaring(node, edit, catalog, ledger.tip().header().tally().ids(), others)
+                    .advance(reshardings, gathering);
             obstacle = null;
         } catch (Squaring.Obstacle e) {
             obstacle = e.getMessage();

@@ -2,6 +2,7 @@ package dev.stillframe.core.across.rejoin;
 
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.MergedQueues;
+import dev.stillframe.core.across.move.Gathering;
 import dev.stillframe.core.across.move.LostMoves;
 import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
@@ -12,9 +13,11 @@ import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Tally;
+import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** One block's work to make a group's state agree with the other groups' {@link Ties}. Only this group's state changes. */
@@ -34,6 +38,8 @@ final class Squaring {
             super(message, null, false, false);
         }
     }
+
+    private static final String GATHERING = "the shards of a lost merge are being brought together";
 
     private final Node node;
     private final Steps.Edit edit;
@@ -50,12 +56,15 @@ final class Squaring {
     }
 
     /** Does the first thing that is left to do. The last of them ends the group's time apart. */
-    void advance(LostReshardings reshardings) throws Obstacle {
-        if (LostMoves.clear(edit, node, this::isClaimedElsewhere)) {
+    void advance(LostReshardings reshardings, Gathering gathering) throws Obstacle {
+        if (LostMoves.clear(edit, node, gathering, this::isClaimedElsewhere)) {
             return;
         }
+        if (gathering.isUnderWay(edit.state())) {
+            throw new Obstacle(GATHERING);
+        }
         requireSameReleases();
-        if (beginResharding(reshardings) || placeShards() || placeRemoved()) {
+        if (beginResharding(reshardings, gathering) || placeShards() || placeRemoved()) {
             return;
         }
         raiseCounts();
@@ -73,7 +82,7 @@ final class Squaring {
     }
 
     private Ownership ownershipOf(Shard shard) {
-        return new Ownership(shard.name(), shard.firstGroup(), own, others);
+        return new Ownership(shard.name(), shard.firstGroup(), own, others, node.topology());
     }
 
     /** Groups differ after a deployment that stopped halfway too, so it is enough to run what one other does. */
@@ -89,23 +98,79 @@ final class Squaring {
         }
     }
 
-    private boolean beginResharding(LostReshardings reshardings) throws Obstacle {
+    /** Groups that are apart repeat the same steps, oldest first, and none before the others have come as far. */
+    private boolean beginResharding(LostReshardings reshardings, Gathering gathering) throws Obstacle {
+        Map.Entry<String, Homes.Count> lost = others.stream()
+                .flatMap(ties -> ties.homes().resharded().entrySet().stream())
+                .filter(count -> count.getValue().generation() > own.homes().generationOf(count.getKey()))
+                .min(Comparator.comparingLong(count -> count.getValue().generation()))
+                .orElse(null);
         for (Ties ties : others) {
-            for (Map.Entry<String, Homes.Count> count : ties.homes().resharded().entrySet()) {
-                String service = count.getKey();
-                if (count.getValue().generation() > own.homes().generationOf(service)) {
-                    String obstacle = reshardings.begin(edit.state(), catalog, service, count.getValue());
-                    if (obstacle != null) {
-                        throw new Obstacle(obstacle);
-                    }
-                    return true;
-                }
-            }
-        }
-        for (Ties ties : others) {
-            if (ties.isApart() && !ties.homes().resharded().equals(own.homes().resharded())) {
+            if (ties.isApart() && lacksAResharding(ties, own) && !lacksAResharding(own, ties)) {
                 throw new Obstacle("it waits for " + Topology.groupName(ties.group()) + " to repeat a resharding");
             }
+        }
+        if (lost == null) {
+            return false;
+        }
+        List<Shard> shards = catalog.service(lost.getKey());
+        int next = shards == null
+                ? 0
+                : LostReshardings.nextStep(shards.size(), lost.getValue().shards());
+        if (shards != null && next < shards.size() && gather(shards, next, gathering)) {
+            return true;
+        }
+        String obstacle = reshardings.begin(edit.state(), catalog, lost.getKey(), lost.getValue());
+        if (obstacle != null) {
+            throw new Obstacle(obstacle);
+        }
+        return true;
+    }
+
+    private static boolean lacksAResharding(Ties ties, Ties other) {
+        return other.homes().resharded().entrySet().stream()
+                .anyMatch(count -> count.getValue().generation() > ties.homes().generationOf(count.getKey()));
+    }
+
+    /**
+     * Groups that have lost the same merge each hold a part of its rows. Merged alone, the parts would pass for copies of one
+     * shard, so the lowest of those groups first gets them all. Returns false once this group has nothing left to do for that.
+     */
+    private boolean gather(List<Shard> shards, int heirs, Gathering gathering) throws Obstacle {
+        List<Ties> peers = others.stream()
+                .filter(ties -> ties.isApart()
+                        && ties.homes().resharded().equals(own.homes().resharded()))
+                .toList();
+        Function<Shard, Ownership> amongPeers =
+                shard -> new Ownership(shard.name(), shard.firstGroup(), own, peers, node.topology());
+        Map<Integer, Integer> targets = new HashMap<>();
+        for (Shard shard : shards) {
+            Homes.Home copy = amongPeers.apply(shard).latestCopy();
+            if (copy != null && copy.group() != node.group() && shard.group() == node.group()) {
+                LostMoves.evict(edit.state(), shard, copy);
+                edit.place(own.homes().with(shard.name(), copy));
+                return true;
+            }
+            if (copy != null) {
+                targets.merge(shard.index() % heirs, copy.group(), Math::min);
+            }
+        }
+        boolean awaited = false;
+        for (Shard shard : shards) {
+            int target = targets.getOrDefault(shard.index() % heirs, Topology.NO_GROUP);
+            if (shard.group() == node.group() && target != node.group()) {
+                try {
+                    gathering.begin(edit.state(), catalog, shard.name(), target);
+                } catch (Refusal e) {
+                    throw new Obstacle(
+                            "it cannot repeat a merge: " + e.failure().message());
+                }
+                return true;
+            }
+            awaited |= target == node.group() && amongPeers.apply(shard).isClaimedElsewhere();
+        }
+        if (awaited) {
+            throw new Obstacle(GATHERING);
         }
         return false;
     }
@@ -149,7 +214,8 @@ final class Squaring {
             List<String> left = new ArrayList<>();
             boolean keepsSome = false;
             for (String shard : service.shards()) {
-                var ownership = new Ownership(shard, Objects.requireNonNull(firstGroups.get(shard)), own, others);
+                var ownership = new Ownership(
+                        shard, Objects.requireNonNull(firstGroups.get(shard)), own, others, node.topology());
                 Homes.Home home = ownership.home();
                 if (home == null) {
                     unsettled = shard;

@@ -68,17 +68,22 @@ public final class LostReshardings {
         return problem == null ? null : "it cannot repeat a resharding, since " + problem;
     }
 
+    /** Several steps may be lost. A split and then a merge lead from any number of shards to any other. */
+    public static int nextStep(int shards, int wanted) {
+        int next = wanted;
+        while (Math.max(next, shards) % Math.min(next, shards) != 0) {
+            next += wanted;
+        }
+        return next;
+    }
+
     /** Begins to sort this group's rows into the shards that the other groups have, or says why it cannot. */
     public @Nullable String begin(WritableRows state, Catalog catalog, String service, Homes.Count count) {
         List<Shard> shards = catalog.service(service);
         if (shards == null) {
             return "it has lost a resharding of " + service + ": `stillframe deploy` a version that has that service";
         }
-        int next = count.shards();
-        // Several steps may be lost. A split and then a merge lead from any number to any other.
-        while (Math.max(next, shards.size()) % Math.min(next, shards.size()) != 0) {
-            next += count.shards();
-        }
+        int next = nextStep(shards.size(), count.shards());
         if (next > Homes.MOST_SHARDS) {
             return "it has lost more reshardings of " + service + " than it can repeat: `stillframe restore` a backup";
         }
