@@ -31,3 +31,10 @@ at once, and goes by the slower unless they answer within 150 ms.
 ## Cost
 
 Two small messages a second for each follower, and one row. It begins at `stillframe upgrade`.
+
+## What was left
+
+It was suspected that a read's `cx.now()` could show a leap of another group's stamps. `stamp-leap-shows-in-read` restarts a group that
+is cut off, with wall clocks 8 hours ahead, and then steps them again while it runs. With one wrong clock of three, and with all three,
+no stamp leapt, and over 16,000 reads were each within 2 s. By the code, a stamp leaps only if a majority of some group's clocks is wrong as
+it starts. That is outside what the promises assume, and so is one wrong clock among two groups of one replica, which was not tried.

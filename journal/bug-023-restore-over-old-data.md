@@ -16,8 +16,10 @@ Only `identity.toml` said whose data a folder held, and the copy replaced it.
 file, so the old cluster's survives the copy and is refused. Used data without `identity.toml`, as of 0.1.0, is refused
 beside a new mark too. The message says to move `data/` away and copy again.
 
-One mix still passes: a restored folder that has already run, copied over data that no node of this release has ever started
-on.
+A restored folder that had already run still replaced the only mark of 0.2.0's data, and `run-restore-over-old-data` then lost new
+messages. So a node now marks an issued folder as used by `identity-CLUSTER-NODE-used.toml`, and not by `identity.toml`.
+`MixedFilesTest.soIsOneThatHasAlreadyRunOverTheDataOfTheLastRelease` was seen to fail before. The script passes by the refusal, and with
+`CONTROL=1` goes on from the backup. Data of 0.1.0 has no mark, so a folder that has run, copied over that, still passes.
 
 ## Test
 

@@ -16,7 +16,9 @@ After a second copy and a restart the rows were gone, and `status` said healthy.
 deletes `first-vote` in the operator's folder, so later copies are blank.
 
 If every replica's `data/` is deleted and replaced by a copy from before any `deploy`, the files are those of a first start,
-bit for bit. That is the loss of all disks, which no node can tell.
+bit for bit. That is the loss of all disks. A group that hears from another before its first election now
+[stays apart](bug-044-forced-election-goes-on-losing.md#what-was-left), and `first-files-swallow-messages` passes with `REPLICAS=3`. A group of one elects itself before it
+hears anything, and that script still shows it losing new messages.
 
 ## Test
 

@@ -17,7 +17,7 @@ where a log ended.
 - A group's only voter refuses to start on a log that is not whole, and names the ways back.
 - Any other replica sets its old segments aside, and a damaged checkpoint stays, until the next checkpoint.
 - A first log begins at its checkpoint's height, so the loss of that file is a gap.
-- `end-of-log` is overwritten after each sync. It is not synced itself, so after a loss of power it may say too little.
+- `end-of-log` is overwritten after each sync. Only a sole voter syncs it, so elsewhere after a loss of power it may say too little.
 
 ## Test
 
@@ -34,3 +34,10 @@ refusal. With `CONTROL=1` all three serve everything.
 ## Cost
 
 One more write of 36 bytes for each sync, not measured. Damaged files take room until the next checkpoint.
+
+## After a power cut
+
+`lone-power-cut-hides-damage` put back a mark that the node had not synced, and damaged the last batch. The only replica served without
+an acknowledged update. A replica that starts as its group's sole voter now syncs the mark before it acknowledges, which is a second
+sync for each batch, not measured. `LogTest.aReplicaThatIsAloneKnowsItsLastBatchAfterAPowerCut` was seen to fail before, and the script
+passes by the refusal. With peers, such damage is a minority's silent loss, which the group survives.

@@ -32,3 +32,10 @@ covers `status`.
 
 One row, and three commands between nodes. Deployments take turns, also those of different applications. It begins at `stillframe
 upgrade`.
+
+## A drop's late second round
+
+Suspected after that fix, and shown by `late-drop-reports-success`: a drop's node stalled, a deployment brought the table back, and the
+drop then reported success with one group's rows left. The second round now needs its reservation, and the drop is otherwise
+`outcome_unknown`. `InterruptedCommandsTest.aDropThatADeploymentHasOvertakenNeitherPassesForDoneNorDeletesLaterRows` was seen to fail
+before. The script passes, also with `CONTROL=1`, and so does `drop-races-deploy`.

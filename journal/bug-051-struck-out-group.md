@@ -28,3 +28,9 @@ then starts with the right file.
 ## Cost
 
 A cluster of 0.1.0 with edited ports and an empty shard needs that one step at its upgrade.
+
+## With the ports moved too
+
+`struck-out-group-with-moved-ports` shows it: 13 of 20 rows read as absent. It is not fixed. That file is a true one of a cluster of one
+group, and the data fits such a cluster whose second shard is empty. Refusing it would refuse every upgrade from 0.1.0 with an empty
+shard. The struck group's folder is not touched.

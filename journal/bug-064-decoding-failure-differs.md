@@ -32,3 +32,9 @@ now refuses too. `soDoesOneWhoseConstructorThrowsAnError`, in the test below, wa
 ## Cost
 
 None. A refusal already travelled in another form than a conclusion.
+
+## An `Error` from an accessor
+
+It was suspected that one could escape while a call is moved. It cannot: codecs read a record's fields, and run none of its methods to
+encode it (`RecordAccess`). In `moved-call-accessor-error` a call is moved whose argument's accessor and `hashCode` both throw, and it is
+answered.

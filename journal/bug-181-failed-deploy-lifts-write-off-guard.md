@@ -30,3 +30,10 @@ to start the group.
 
 New rows, and one more command after a failed first round. If a deployment is interrupted and never finished, a group that was to
 get a shard by it can be removed only while it runs.
+
+## A shard that has moved since
+
+Suspected after that fix, and shown by `moved-half-deployed-shard-lost`: the half-deployed shard moved from g1 to g2, and g1 was removed.
+g0's note still named g1, so g2 was removed while it was down, with an acknowledged row. A note now also stands for the group to which
+its shard is known to have moved, and ends when a release with the shard there is activated. Two tests in `InterruptedCommandsTest`
+were seen to fail before. The script passes by the refusal, also with `CONTROL=1`.
