@@ -86,6 +86,7 @@ public final class Processor {
         linked.clear();
         replicaThread = started.addThread();
         var _ = new SimulatedLane(process, timeline, started, true);
+        var _ = new SimulatedLane(process, timeline, started, true);
         return Stream.generate(() -> new SimulatedLane(process, timeline, started, false))
                 .limit(cores)
                 .toList();

@@ -47,7 +47,9 @@ public final class Lanes {
                 .toList();
         listener = new HttpListener(address, lanes.stream().map(HttpLane::http).toList(), inUse::count, budget);
         lanes.forEach(lane -> lane.start(false));
-        new HttpLane("slow-lane", setup, budget, new LanesInUse(1, System.nanoTime()), stats).start(true);
+        for (String name : List.of("slow-lane", "update-lane")) {
+            new HttpLane(name, setup, budget, new LanesInUse(1, System.nanoTime()), stats).start(true);
+        }
     }
 
     /** The future fails if the port cannot be opened. */

@@ -516,8 +516,8 @@ class ScriptedBugsTest {
                     new PlantedBug(
                             "Relayed reads escape the record of stalls",
                             "reads/read/Intake.java",
-                            "if (reads.stalls.holds(read.work))",
-                            "if (read.sender == Task.Sender.LOCAL && reads.stalls.holds(read.work))"),
+                            "if (reads.stalls.holds(read.work, slow))",
+                            "if (read.sender == Task.Sender.LOCAL && reads.stalls.holds(read.work, slow))"),
                     "StalledReadsTest",
                     "oneMethodCannotTakeEveryThread"),
             new Case(

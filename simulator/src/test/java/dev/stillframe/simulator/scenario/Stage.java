@@ -141,6 +141,10 @@ final class Stage {
         return startWithin(deadlineMs, true, node, call, argument);
     }
 
+    Reply startReadWithin(int deadlineMs, int node, String call, Object argument) {
+        return startWithin(deadlineMs, false, node, call, argument);
+    }
+
     Reply readWithin(int deadlineMs, int node, String call, Object argument) {
         return await(startWithin(deadlineMs, false, node, call, argument));
     }

@@ -39,7 +39,11 @@ public final class RowServer {
     private static final int BUSIEST_PERCENT = 60;
     private static final long BURST_MICROS = 10_000;
 
-    private record Waiting(int from, Fetch fetch, long deadlineAt, long untilMicros) {}
+    private record Waiting(int from, Fetch fetch, long deadlineAt, long untilMicros) {
+        boolean isSameAs(@Nullable Waiting other) {
+            return other != null && other.from == from && other.fetch.id() == fetch.id();
+        }
+    }
 
     /** A fetch whose rows are in a {@link RowBatch} from number {@code first} on. */
     private record Ready(Waiting asked, AppliedBlock block, int first) {}
@@ -52,7 +56,7 @@ public final class RowServer {
     private final ArrayDeque<Waiting> light = new ArrayDeque<>();
     private final ArrayDeque<Waiting> heavy = new ArrayDeque<>();
     private Encoder answer = new Encoder();
-    private boolean workerIsBusy;
+    private @Nullable Waiting onWorker;
 
     /** The time up to which the thread's share for fetches is spent. It lies in the past while there is some to spare. */
     private long spentUntil;
@@ -150,7 +154,7 @@ public final class RowServer {
                     Answering.tryLight(next.asked().fetch(), block.height(), block.state(), rows, next.first(), answer);
             bytes += answer.size();
             if (count == Answering.TOO_HEAVY) {
-                queue(next.asked(), heavy);
+                queueHeavy(next.asked());
             } else {
                 send(next.asked(), answer, count);
             }
@@ -159,18 +163,25 @@ public final class RowServer {
         ready.subList(served, ready.size()).reversed().forEach(left -> light.addFirst(left.asked()));
     }
 
+    /** Its sender repeats a fetch that is slow. The repeats alone could fill the queue, and have it turned away. */
+    private void queueHeavy(Waiting asked) {
+        if (!asked.isSameAs(onWorker) && heavy.stream().noneMatch(asked::isSameAs)) {
+            queue(asked, heavy);
+        }
+    }
+
     private void serveHeavy() {
-        while (!workerIsBusy && !heavy.isEmpty()) {
+        while (onWorker == null && !heavy.isEmpty()) {
             Waiting asked = heavy.removeFirst();
             AppliedBlock block = blockFor(asked);
             if (block != null) {
-                workerIsBusy = true;
+                onWorker = asked;
                 Snapshot state = block.state();
                 Encoder out = new Encoder();
                 node.host()
                         .fillWorker()
                         .submit(() -> Answering.heavy(asked.fetch(), block.height(), state, out), count -> {
-                            workerIsBusy = false;
+                            onWorker = null;
                             if (serving.getAsBoolean()) {
                                 send(asked, out, count);
                             }

@@ -28,15 +28,17 @@ final class Assignments {
     }
 
     OpenRead assign(Work work, Task.Sender sender, long deadlineAt, Consumer<Outcome> done) {
-        Intake best = leastBusy(false);
+        Intake best = leastBusy();
         if (last == null || last.assigned == 0 || last.assigned >= best.assigned + TOGETHER) {
             last = best;
         }
         return give(last, work, sender, deadlineAt, done);
     }
 
+    /** A host opens two slow lanes. Clients' reads may queue on the first for seconds, so those of updates have the second. */
     OpenRead assignSlow(Work work, Task.Sender sender, long deadlineAt, Consumer<Outcome> done) {
-        return give(leastBusy(true), work, sender, deadlineAt, done);
+        List<Intake> slow = intakes.stream().filter(intake -> intake.slow).toList();
+        return give(work.isOfUpdate() ? slow.getLast() : slow.getFirst(), work, sender, deadlineAt, done);
     }
 
     private OpenRead give(Intake intake, Work work, Task.Sender sender, long deadlineAt, Consumer<Outcome> done) {
@@ -54,10 +56,10 @@ final class Assignments {
         return read;
     }
 
-    private Intake leastBusy(boolean slow) {
+    private Intake leastBusy() {
         Intake best = null;
         for (Intake intake : intakes) {
-            if (intake.slow == slow && (best == null || intake.assigned < best.assigned)) {
+            if (!intake.slow && (best == null || intake.assigned < best.assigned)) {
                 best = intake;
             }
         }

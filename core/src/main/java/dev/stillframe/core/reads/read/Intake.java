@@ -157,9 +157,9 @@ public final class Intake {
             shed(read, now);
             return null;
         }
-        if (reads.stalls.holds(read.work)) {
+        if (reads.stalls.holds(read.work, slow)) {
             read.state = State.HELD;
-            setAside(read, aside.size() < MOST_HELD ? reads.stalls.refusalOf(read, now) : TOO_BUSY);
+            setAside(read, aside.size() < MOST_HELD ? reads.stalls.refusalOf(read, slow, now) : TOO_BUSY);
             return null;
         }
         read.state = State.BEGUN;
@@ -213,11 +213,11 @@ public final class Intake {
     }
 
     private void review(OpenRead read, long now) {
-        if (read.state == State.HELD && !reads.stalls.holds(read.work)) {
+        if (read.state == State.HELD && !reads.stalls.holds(read.work, slow)) {
             requeue(read);
             requeuedAt = now;
         } else if (read.state != State.ANSWERED) {
-            setAside(read, reads.stalls.refusalOf(read, now));
+            setAside(read, reads.stalls.refusalOf(read, slow, now));
         }
     }
 

@@ -117,7 +117,7 @@ public final class Lane {
     /** Runs the constructors of an update's argument, watched like a read. Gives null if its like has stalled. */
     public <T> @Nullable T parse(Request update, Function<Request, @Nullable T> parser) {
         Work work = new Work.Read(update);
-        if (reads.stalls.holds(work)) {
+        if (reads.stalls.holds(work, slow)) {
             return null;
         }
         long beganAt = clock();

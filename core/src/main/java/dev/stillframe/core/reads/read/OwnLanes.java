@@ -18,6 +18,7 @@ final class OwnLanes {
         this.node = reads.node;
         reads.openIntake(false, OwnThread::new, () -> {});
         reads.openIntake(true, OwnThread::new, () -> {});
+        reads.openIntake(true, OwnThread::new, () -> {});
     }
 
     void turn(Mailbox replica) {

@@ -17,7 +17,7 @@ final class StalledCalls {
     private static final long LEAST_BLAMED_MICROS = 750_000;
 
     /** {@code cpuMicros} is what its thread has used on it. One that is given up is not expected to end soon. */
-    record Stall(Work work, long cpuMicros, boolean givenUp) {}
+    record Stall(Work work, long cpuMicros, boolean givenUp, boolean onSlowLane) {}
 
     private volatile List<Stall> stalls = List.of();
 
@@ -30,16 +30,16 @@ final class StalledCalls {
         stalls = List.copyOf(current);
     }
 
-    boolean holds(Work work) {
+    boolean holds(Work work, boolean onSlowLane) {
         List<Stall> known = stalls;
         return !known.isEmpty()
                 && (known.stream().anyMatch(stall -> stall.work().isSameCall(work))
-                        || ofMethod(known, work).size() >= MOST_OF_ONE_METHOD);
+                        || ofMethod(known, work, onSlowLane).size() >= MOST_OF_ONE_METHOD);
     }
 
     /** For a read that is held or alone: why it must wait no longer, if it must not. */
     @Nullable
-    Failure refusalOf(OpenRead read, long now) {
+    Failure refusalOf(OpenRead read, boolean onSlowLane, long now) {
         Failure blame = blame(read, now);
         if (blame != null) {
             return blame;
@@ -47,7 +47,9 @@ final class StalledCalls {
         if (now >= read.deadlineAt) {
             return new Failure(Code.DEADLINE, read.name() + " missed its deadline, waiting for a thread");
         }
-        long stuck = ofMethod(stalls, read.work).stream().filter(Stall::givenUp).count();
+        long stuck = ofMethod(stalls, read.work, onSlowLane).stream()
+                .filter(Stall::givenUp)
+                .count();
         return read.state == OpenRead.State.HELD && stuck >= MOST_OF_ONE_METHOD
                 ? new Failure(Code.OVERLOADED, stuck + " other calls of " + read.name() + " are stuck on this node")
                 : null;
@@ -72,7 +74,10 @@ final class StalledCalls {
         return null;
     }
 
-    private static List<Stall> ofMethod(List<Stall> stalls, Work work) {
-        return stalls.stream().filter(stall -> stall.work().isSameMethod(work)).toList();
+    /** A stall on the slow lane came after more steps than an ordinary lane allows, so it says nothing about calls there. */
+    private static List<Stall> ofMethod(List<Stall> stalls, Work work, boolean onSlowLane) {
+        return stalls.stream()
+                .filter(stall -> stall.work().isSameMethod(work) && (onSlowLane || !stall.onSlowLane()))
+                .toList();
     }
 }

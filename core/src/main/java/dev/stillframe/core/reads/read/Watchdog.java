@@ -95,7 +95,7 @@ final class Watchdog {
             OpenRead read = measure(watch);
             watchful |= read != null;
             if (read != null && watch.usedMicros >= STALL_MICROS && !watch.outdated && !watch.isBetweenSteps()) {
-                found.add(new StalledCalls.Stall(read.work, watch.usedMicros, watch.givenUp));
+                found.add(new StalledCalls.Stall(read.work, watch.usedMicros, watch.givenUp, watch.lane.isSlow()));
             }
         }
         stalls.replace(found);

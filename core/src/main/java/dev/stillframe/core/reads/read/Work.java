@@ -13,6 +13,10 @@ sealed interface Work permits Work.Read, Inquiry {
     /** Stands for it wherever a call must be named, as when it stalls a thread. */
     Request request();
 
+    default boolean isOfUpdate() {
+        return this instanceof Inquiry inquiry && !inquiry.hasMoved();
+    }
+
     default boolean isSameMethod(Work other) {
         return request().service().equals(other.request().service())
                 && request().method().equals(other.request().method());
