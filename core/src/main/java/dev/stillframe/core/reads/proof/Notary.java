@@ -9,10 +9,10 @@ import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.group.state.Witness;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,10 @@ final class Notary {
     private final Ledger ledger;
     private final Signer signer;
     private final BooleanSupplier serving;
-    private final Set<Key> taken = new HashSet<>();
+
+    /** With the number of each one's ranges. */
+    private final Map<Key, Integer> taken = new HashMap<>();
+
     private final List<Waiting> waiting = new ArrayList<>();
 
     Notary(Node node, Ledger ledger, Signer signer, BooleanSupplier serving) {
@@ -42,10 +45,18 @@ final class Notary {
     }
 
     void receive(int from, Attest attest) {
-        Key key = new Key(from, attest.id(), !attest.ranges().isEmpty());
-        if (taken.size() < MOST_TAKEN && taken.add(key)) {
+        int ranges = attest.ranges().size();
+        Key key = new Key(from, attest.id(), ranges > 0);
+        if (ranges > Attest.NARROW_RANGES && !taken.containsKey(key) && isBusy()) {
+            // Its proof would be over before its turn. The asker seeks the rows elsewhere.
+            receive(from, new Attest(attest.id(), attest.frame(), List.of()));
+        } else if (taken.size() < MOST_TAKEN && taken.putIfAbsent(key, ranges) == null) {
             waiting.add(new Waiting(key, attest, node.now() + LONGEST_WAIT_MICROS));
         }
+    }
+
+    private boolean isBusy() {
+        return taken.values().stream().mapToInt(ranges -> ranges).sum() > Attest.MOST_RANGES_UNDER_WAY;
     }
 
     void turn() {

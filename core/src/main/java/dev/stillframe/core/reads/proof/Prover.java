@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class Prover {
     private static final int MOST_OPEN = 256;
     private static final int HEAP_PER_HELD_BYTE = 32;
+    private static final long MICROS_PER_RANGE = 15;
     private static final long FIRST_PATIENCE_MICROS = 40_000;
     private static final long MOST_PATIENCE_MICROS = 320_000;
 
@@ -44,6 +45,7 @@ final class Prover {
         final Proof.Call call;
         final Terms terms;
         final Answer answer;
+        final int ranges;
         final byte @Nullable [] trace;
         final Consumer<Response> done;
         final @Nullable Runnable runAgain;
@@ -57,6 +59,7 @@ final class Prover {
             this.call = call;
             this.terms = read.terms();
             this.answer = read.answer();
+            this.ranges = read.readings().size();
             this.trace = read.trace();
             this.runAgain = read.runAgain();
             this.done = done;
@@ -87,7 +90,7 @@ final class Prover {
     }
 
     void prove(Proven read, Consumer<Response> done) throws Refusal {
-        while (open.size() >= MOST_OPEN || heldBytes() > mostHeldBytes()) {
+        while (open.size() >= MOST_OPEN || heldBytes() > mostHeldBytes() || !hasTimeFor(read)) {
             end(stuckElsewhere(read.heights()).orElseThrow(() -> new Refusal(overloaded())), overloaded());
         }
         Proving proving = new Proving(callOf(read.request()), read, done);
@@ -97,9 +100,27 @@ final class Prover {
             proving.missing.put(group, new Canvass(node, group, sources[group], attest));
         });
         proving.missing.values().forEach(Canvass::ask);
-        proving.retryAt = node.now() + proving.patienceMicros;
         open.put(id, proving);
+        proving.retryAt = nextRetry(proving);
         recount();
+    }
+
+    private boolean hasTimeFor(Proven read) {
+        int ranges = read.readings().size();
+        return ranges <= Attest.NARROW_RANGES || wideRanges() + ranges <= Attest.MOST_RANGES_UNDER_WAY;
+    }
+
+    private int wideRanges() {
+        return open.values().stream()
+                .mapToInt(proving -> proving.ranges > Attest.NARROW_RANGES ? proving.ranges : 0)
+                .sum();
+    }
+
+    /** To ask another replica while the first is still at work would have both do it. */
+    private long nextRetry(Proving proving) {
+        return node.now()
+                + proving.patienceMicros
+                + (proving.ranges > Attest.NARROW_RANGES ? MICROS_PER_RANGE * wideRanges() : 0);
     }
 
     /** The oldest proof that waits for a silent group outside these, which must not take others' room. */
@@ -154,7 +175,7 @@ final class Prover {
                 proving.missing.keySet().forEach(silent::set);
                 proving.missing.values().forEach(Canvass::retry);
                 proving.patienceMicros = Math.min(2 * proving.patienceMicros, MOST_PATIENCE_MICROS);
-                proving.retryAt = node.now() + proving.patienceMicros;
+                proving.retryAt = nextRetry(proving);
                 node.timers().wakeAt(proving.retryAt);
             }
         });
