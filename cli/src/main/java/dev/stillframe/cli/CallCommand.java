@@ -2,7 +2,6 @@ package dev.stillframe.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -36,13 +35,10 @@ import picocli.CommandLine.Parameters;
         description = "Makes a read or an update, and prints the answer.",
         footer = "The token is kept in DIR/client.token, so each call sees the effects of those before it.")
 final class CallCommand implements Callable<Integer> {
-    /** A map's keys are names, and the cluster has bounded the reply's size already. */
-    private static final ObjectMapper ANY_REPLY = new ObjectMapper(JsonFactory.builder()
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNameLength(Integer.MAX_VALUE)
+    /** The cluster has bounded the reply's size already. */
+    private static final ObjectMapper ANY_REPLY = new ObjectMapper(JsonText.forAnyNames(StreamReadConstraints.builder()
                     .maxNumberLength(Integer.MAX_VALUE)
-                    .maxStringLength(Integer.MAX_VALUE)
-                    .build())
+                    .maxStringLength(Integer.MAX_VALUE))
             .build());
 
     enum Kind {

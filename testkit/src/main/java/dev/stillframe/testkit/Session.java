@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.stillframe.core.codec.JsonText;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
@@ -18,11 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Who a client is, and the newest frame that it has seen. */
 final class Session {
-    private static final JsonFactory JSON = JsonFactory.builder()
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNameLength(Integer.MAX_VALUE)
-                    .build())
-            .build();
+    private static final JsonFactory JSON =
+            JsonText.forAnyNames(StreamReadConstraints.builder()).build();
 
     private final String key;
     private final boolean admin;

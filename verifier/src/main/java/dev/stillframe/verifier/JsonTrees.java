@@ -30,14 +30,11 @@ final class JsonTrees {
 
     private static final int MOST_DEPTH = 500;
 
-    private static final JsonFactory FACTORY = JsonFactory.builder()
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .streamReadConstraints(StreamReadConstraints.builder()
+    private static final JsonFactory FACTORY = JsonText.forAnyNames(StreamReadConstraints.builder()
                     .maxNestingDepth(MOST_DEPTH)
-                    .maxNameLength(Integer.MAX_VALUE)
                     .maxStringLength(Integer.MAX_VALUE)
-                    .maxNumberLength(20_000)
-                    .build())
+                    .maxNumberLength(20_000))
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
 
     private JsonTrees() {}

@@ -3,7 +3,6 @@ package dev.stillframe.core.codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -23,13 +22,9 @@ final class JsonInput {
     /** A map's entry may be an object of its own, so one level of a value can take two of JSON. */
     private static final int MAX_JSON_DEPTH = 2 * Walk.MAX_DEPTH + 2;
 
-    static final JsonFactory FACTORY = new JsonFactoryBuilder()
-            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+    static final JsonFactory FACTORY = JsonText.forAnyNames(
+                    StreamReadConstraints.builder().maxNestingDepth(Integer.MAX_VALUE))
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(Integer.MAX_VALUE)
-                    .maxNameLength(Integer.MAX_VALUE)
-                    .build())
             .build();
 
     /** A factory remembers up to 6,000 of the names that it has parsed, however long, so only short texts share one. */

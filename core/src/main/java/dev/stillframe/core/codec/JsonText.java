@@ -1,5 +1,8 @@
 package dev.stillframe.core.codec;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,6 +13,14 @@ public final class JsonText {
             Pattern.compile("\\\\(?:\\\\|u([dD][89a-fA-F]\\p{XDigit}{2}))");
 
     private JsonText() {}
+
+    /** A map's keys are names, so these may have any length, and hashes that collide by chance in Jackson's table. */
+    public static JsonFactoryBuilder forAnyNames(StreamReadConstraints.Builder limits) {
+        return new JsonFactoryBuilder()
+                .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+                .streamReadConstraints(limits.maxNameLength(Integer.MAX_VALUE).build());
+    }
 
     /** Whether it has the escape of a surrogate whose other half is not beside it. */
     static boolean hasHalfPair(byte[] json) {

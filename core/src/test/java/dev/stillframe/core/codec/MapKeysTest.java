@@ -9,6 +9,9 @@ import dev.stillframe.core.codec.Samples.Dot;
 import dev.stillframe.core.codec.Samples.Shape;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A node reads every key that it writes. */
@@ -34,6 +37,19 @@ class MapKeysTest {
     void ofAnyLength() {
         assertReadBack("k".repeat(60_000), 'a');
         assertReadBack("é".repeat(60_000) + "\ud83d", 'a');
+    }
+
+    /** Jackson seeds its hash anew for each text. */
+    @Test
+    void howeverTheirHashesCollide() {
+        Map<String, List<Shape>> numbered = IntStream.range(0, 10_000)
+                .mapToObj("customer/eu-west/%09d"::formatted)
+                .collect(Collectors.toMap(key -> key, _ -> List.of()));
+        byte[] json = CODEC.toJson(new Keyed(new TreeMap<>(numbered), Map.of()));
+
+        for (int i = 0; i < 40; i++) {
+            assertThat(CODEC.toJson(CODEC.fromJson(json))).isEqualTo(json);
+        }
     }
 
     @Test
