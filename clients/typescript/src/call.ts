@@ -21,7 +21,8 @@ export interface Sender {
   readonly pace: Pace;
   /** A node goes on with a request for a table that its client has given up, so to ask again would only add to its work. */
   readonly patient?: boolean;
-  send(url: string, waitMs: number, abandon: AbortSignal): Promise<Attempt>;
+  /** An answer that keeps arriving may take `mostMs`. */
+  send(url: string, waitMs: number, mostMs: number, abandon: AbortSignal): Promise<Attempt>;
   /** Hears an answer or a service's refusal. */
   heard(url: string, token: Token): void;
 }
@@ -40,7 +41,9 @@ export async function call(sender: Sender, idempotencyKey: string | undefined, d
   let inDoubt = false;
   for (;;) {
     const waitMs = Math.max(1, Math.min(Math.floor(end - performance.now()), patienceMs));
-    const { node, attempt } = await ask(sender, waitMs, idempotencyKey === undefined);
+    // A table's answer cannot end inside a block, so it may take however long the link needs.
+    const mostMs = sender.patient ? Number.POSITIVE_INFINITY : end - performance.now();
+    const { node, attempt } = await ask(sender, waitMs, mostMs, idempotencyKey === undefined);
     judge(sender.nodes, node, attempt);
     if (attempt.kind !== "lost" && attempt.token) {
       inDoubt = false;
@@ -71,11 +74,11 @@ export async function call(sender: Sender, idempotencyKey: string | undefined, d
 }
 
 /** Asks one node. A read that it keeps for unusually long goes to a second too, and the first answer stands. */
-function ask({ nodes, pace, send }: Sender, waitMs: number, isRead: boolean): Promise<Ended> {
+function ask({ nodes, pace, send }: Sender, waitMs: number, mostMs: number, isRead: boolean): Promise<Ended> {
   const began = performance.now();
   const abandon = new AbortController();
   const node = nodes.pick();
-  const first = send(node.url, waitMs, abandon.signal);
+  const first = send(node.url, waitMs, mostMs, abandon.signal);
   return new Promise((resolve) => {
     const hedge = isRead && pace.hedgeMs < waitMs - MIN_RETRY_MS ? setTimeout(askSpare, pace.hedgeMs) : undefined;
     first.then((attempt) => finish({ node, attempt }));
@@ -83,7 +86,7 @@ function ask({ nodes, pace, send }: Sender, waitMs: number, isRead: boolean): Pr
     async function askSpare(): Promise<void> {
       const spare = pace.spend() ? nodes.pickBeside(node) : undefined;
       const leftMs = Math.max(1, Math.floor(began + waitMs - performance.now()));
-      const attempt = spare && (await send(spare.url, leftMs, abandon.signal));
+      const attempt = spare && (await send(spare.url, leftMs, leftMs, abandon.signal));
       if (spare && attempt?.kind === "answered") {
         nodes.refused(node);
         finish({ node: spare, attempt });

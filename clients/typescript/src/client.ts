@@ -203,10 +203,17 @@ export class StillframeClient {
     return {
       nodes: this.#nodes,
       pace,
-      send: (url, waitMs, abandon) => {
+      send: (url, waitMs, mostMs, abandon) => {
         // The node gets less than we wait, so that its own account of a delay can still reach us.
         const allowed = { "Stillframe-Deadline-Ms": `${waitMs - Math.floor(waitMs / 10)}` };
-        return this.#transport.attempt(url + path, this.#aimed(url, { ...headers, ...allowed }), text, waitMs, abandon);
+        return this.#transport.attempt(
+          url + path,
+          this.#aimed(url, { ...headers, ...allowed }),
+          text,
+          waitMs,
+          mostMs,
+          abandon,
+        );
       },
       heard: (url, token) => {
         this.observe(token);

@@ -77,19 +77,22 @@ export class Transport {
     });
   }
 
-  /** With no body it is a GET. */
+  /** With no body it is a GET. An answer that keeps arriving may take `mostMs`. */
   attempt(
     url: string,
     headers: Record<string, string>,
     body: string | undefined,
     waitMs: number,
+    mostMs: number,
     abandon: AbortSignal,
   ): Promise<Attempt> {
     const secure = url.startsWith("https:");
     const request = this.#request(url, { method: body === undefined ? "GET" : "POST", headers });
     return new Promise((resolve) => {
       let sent = false;
-      const timer = setTimeout(() => lose("deadline", `no answer in ${waitMs} ms`), waitMs);
+      const end = performance.now() + mostMs;
+      const expire = () => lose("deadline", `no answer in ${waitMs} ms`);
+      let timer = setTimeout(expire, waitMs);
       function lose(code: "deadline" | "unavailable", message: string): void {
         clearTimeout(timer);
         request.destroy();
@@ -111,6 +114,10 @@ export class Transport {
         let size = 0;
         response.on("error", (error) => lose("unavailable", String(error)));
         response.on("data", (chunk: Buffer) => {
+          if (performance.now() < end) {
+            clearTimeout(timer);
+            timer = setTimeout(expire, Math.min(waitMs, end - performance.now()));
+          }
           chunks.push(chunk);
           size += chunk.length;
           if (size > MAX_ANSWER_BYTES) {

@@ -36,6 +36,7 @@ final class Call {
     private final long deadlineNanos;
     private long patienceMs = FIRST_PATIENCE_MS;
     private long pauseMs = FIRST_PAUSE_MS;
+    private boolean patient;
 
     /** Whether an attempt may have run, or may still. Only the service's own verdict can undo that. */
     private boolean inDoubt;
@@ -52,6 +53,7 @@ final class Call {
     /** A node goes on with a request for a table that its client has given up, so to ask again would only add to its work. */
     Attempt.Answered runPatiently() {
         patienceMs = MAX_PATIENCE_MS;
+        patient = true;
         return run();
     }
 
@@ -84,12 +86,12 @@ final class Call {
         Nodes.Node node = nodes.pick();
         Flight first = sender.send(node.address, Math.clamp(remainingMs(), 1, patienceMs));
         if (idempotencyKey != null) {
-            return new Ended(node, first.await());
+            return new Ended(node, await(first));
         }
         first.awaitEither(first, Math.min(pace.hedgeMs(), first.remainingMs()));
         boolean late = !first.hasEnded() && first.remainingMs() > MIN_RETRY_MS;
         Nodes.Node spare = late && pace.spend() ? nodes.pickBeside(node) : null;
-        Ended ended = spare == null ? new Ended(node, first.await()) : race(node, first, spare);
+        Ended ended = spare == null ? new Ended(node, await(first)) : race(node, first, spare);
         if (ended.attempt() instanceof Attempt.Answered) {
             pace.readTook(first.elapsedMs());
         }
@@ -99,12 +101,12 @@ final class Call {
     private Ended race(Nodes.Node slow, Flight first, Nodes.Node spare) {
         Flight second = sender.send(spare.address, first.remainingMs());
         first.awaitEither(second, first.remainingMs());
-        if (second.hasEnded() && !first.hasEnded() && second.await() instanceof Attempt.Answered answered) {
+        if (second.hasEnded() && !first.hasEnded() && await(second) instanceof Attempt.Answered answered) {
             first.abandon();
             nodes.refused(slow);
             return new Ended(spare, answered);
         }
-        Attempt attempt = first.await();
+        Attempt attempt = await(first);
         second.abandon();
         return new Ended(slow, attempt);
     }
@@ -158,6 +160,11 @@ final class Call {
             Thread.currentThread().interrupt();
             return false;
         }
+    }
+
+    /** A table's answer cannot end inside a block, so it may take however long the link needs. */
+    private Attempt await(Flight flight) {
+        return flight.await(patient ? Long.MAX_VALUE : remainingMs());
     }
 
     private long remainingMs() {

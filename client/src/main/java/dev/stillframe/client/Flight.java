@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One request that is under way. */
@@ -25,10 +26,14 @@ final class Flight {
     private final long waitMs;
     private final long startNanos = System.nanoTime();
 
-    Flight(CompletableFuture<HttpResponse<String>> response, GatedBody body, long waitMs) {
+    /** When it began, or the last part of its answer came. */
+    private final AtomicLong heardNanos;
+
+    Flight(CompletableFuture<HttpResponse<String>> response, GatedBody body, long waitMs, AtomicLong heardNanos) {
         this.response = response;
         this.body = body;
         this.waitMs = waitMs;
+        this.heardNanos = heardNanos;
     }
 
     long elapsedMs() {
@@ -54,10 +59,14 @@ final class Flight {
         }
     }
 
-    /** An interrupt ends the attempt, and stays set. */
-    Attempt await() {
+    /**
+     * An interrupt ends the attempt, and stays set.
+     *
+     * @param mostMs how much longer it may wait for an answer that keeps arriving
+     */
+    Attempt await(long mostMs) {
         try {
-            return interpret(response.get(remainingMs(), TimeUnit.MILLISECONDS));
+            return interpret(whileArriving(mostMs));
         } catch (TimeoutException e) {
             return new Attempt.Lost(body.close(), true, "no answer in " + waitMs + " ms");
         } catch (ExecutionException e) {
@@ -67,6 +76,22 @@ final class Flight {
             return new Attempt.Lost(body.close(), false, "interrupted");
         } finally {
             abandon();
+        }
+    }
+
+    private HttpResponse<String> whileArriving(long mostMs)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        long calledMs = elapsedMs();
+        for (long nextMs = remainingMs(); ; ) {
+            try {
+                return response.get(nextMs, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException e) {
+                long silentMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNanos.get());
+                nextMs = Math.min(waitMs - silentMs, mostMs - (elapsedMs() - calledMs));
+                if (nextMs <= 0) {
+                    throw e;
+                }
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -16,6 +17,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Makes single attempts over HTTP. */
 final class Transport implements AutoCloseable {
     private static final long MAX_ANSWER_BYTES = 256 << 20;
+    private static final BodyHandler<String> TEXT =
+            HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofString(), MAX_ANSWER_BYTES);
 
     private final HttpClient http;
 
@@ -57,12 +61,16 @@ final class Transport implements AutoCloseable {
     Flight begin(HttpRequest.Builder request, byte @Nullable [] argument, long waitMs) {
         GatedBody body = new GatedBody(argument == null ? new byte[0] : argument);
         // A request's own timeout would stop counting once the answer's head has arrived.
-        return new Flight(send(argument == null ? request.GET() : request.POST(body)), body, waitMs);
+        var heardNanos = new AtomicLong(System.nanoTime());
+        var response = send(
+                argument == null ? request.GET() : request.POST(body),
+                head -> new Arrival(TEXT.apply(head), heardNanos));
+        return new Flight(response, body, waitMs, heardNanos);
     }
 
     /** Gives up soon, since closing the client waits for it. */
     CompletableFuture<JsonNode> get(HttpRequest.Builder request) {
-        CompletableFuture<HttpResponse<String>> response = send(request);
+        CompletableFuture<HttpResponse<String>> response = send(request, TEXT);
         CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> response.cancel(true));
         return response.thenApply(answer -> {
             try {
@@ -73,10 +81,8 @@ final class Transport implements AutoCloseable {
         });
     }
 
-    private CompletableFuture<HttpResponse<String>> send(HttpRequest.Builder request) {
-        return http.sendAsync(
-                request.build(),
-                HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofString(), MAX_ANSWER_BYTES));
+    private CompletableFuture<HttpResponse<String>> send(HttpRequest.Builder request, BodyHandler<String> answer) {
+        return http.sendAsync(request.build(), answer);
     }
 
     @Override

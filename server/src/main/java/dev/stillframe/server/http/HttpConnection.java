@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
@@ -54,6 +55,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private boolean moveQueued;
     private long heldBytes;
+    private long sentOfReply;
     private int running;
     private int unsentReplies;
     private int quietSeconds;
@@ -322,11 +324,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     void sweep() {
         quietSeconds++;
         seat.closeGap();
+        noteProgress();
         if (takesRequests && channel.config().isAutoRead() && decoder.waitedTooLong()) {
             giveUp(RequestDecoder.TOO_SLOW);
         } else if (quietSeconds > (outputEnded ? MAX_STALL_S : MAX_IDLE_S)
                 || (unsentReplies > 0 && stalledSeconds++ > MAX_STALL_S)) {
             close();
+        }
+    }
+
+    /** A client on a slow link that is taking a large reply has not stalled. */
+    private void noteProgress() {
+        ChannelOutboundBuffer unsent = unsentReplies > 0 ? channel.unsafe().outboundBuffer() : null;
+        long sent = unsent == null ? 0 : unsent.currentProgress();
+        if (sent != sentOfReply) {
+            sentOfReply = sent;
+            stalledSeconds = 0;
+            quietSeconds = 0;
         }
     }
 

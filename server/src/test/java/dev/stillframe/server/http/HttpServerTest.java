@@ -56,6 +56,7 @@ class HttpServerTest {
                     case "/hold" -> (body, done) -> held.add(() -> done.accept(Reply.json(body)));
                     case "/large" -> (_, done) -> done.accept(Reply.json(new byte[256 << 10]));
                     case "/huge" -> (_, done) -> done.accept(Reply.json(new byte[8 << 20]));
+                    case "/vast" -> (_, done) -> done.accept(Reply.json(new byte[56 << 20]));
                     default -> throw new Refusal(Code.NOT_FOUND, "no such path");
                 });
     }
@@ -382,6 +383,26 @@ class HttpServerTest {
         var client = new Client().send("GET /huge HTTP/1.1\r\n\r\n" + post("/huge", "") + post("/echo", "<next>"));
 
         assertThat(client.await("<next>")).containsSubsequence("overloaded", "outcome_unknown");
+    }
+
+    @Test
+    void aClientIsClosedOnlyOnceItHasTakenNothingOfAReplyForLong() {
+        budget.resize(64 << 20);
+        var client = new Client();
+        client.channel.config().setAutoRead(false);
+        client.send(post("/vast", ""));
+        until(() -> gauge("http_buffered_bytes") > 1 << 20);
+        IntStream.range(0, 20).forEach(_ -> server.sweep());
+
+        until(() -> {
+            client.channel.read();
+            return client.received.length() > 16 << 20;
+        });
+        IntStream.range(0, 20).forEach(_ -> server.sweep());
+        assertThat(gauge("http_buffered_bytes")).isPositive();
+
+        IntStream.range(0, 20).forEach(_ -> server.sweep());
+        assertThat(gauge("http_buffered_bytes")).isZero();
     }
 
     @Test
