@@ -16,17 +16,22 @@ A fence goes up before the snapshot is taken (`DataCheck`, `Fences`). Behind it 
 with the new version too, and refuses the unreadable ones as `unavailable`. It is a row, so a new leader keeps it. If it has
 lapsed or a shard has moved by the activation, the check is made again.
 
-It now stands under cluster version 2 as well. Only while a node of 0.2.0 leads a group can a row still get in there.
+It now stands under cluster version 2 as well. Only while a node of 0.2.0 leads a group can a row still get in there. That node's code cannot
+be changed, and a deployment that it takes has no fence in any group.
+
+A message could slip between two groups' checks. It failed in a group that had been checked, and left its sender's queue before that
+was. Behind a fence, a message that the new version cannot read now waits instead of failing, so its sender's check finds it.
 
 ## Test
 
 `EvolvingTypesTest.notEvenANewLeaderAcceptsWhatAStricterDeploymentCouldNotRead`, and
 `StaleVerdictTest.aGroupThatWaitsForAnotherStoresNothingThatTheNewVersionCannotRead` under both cluster versions. All were seen to
-fail with the fence's refusal edited out.
+fail with the fence's refusal edited out. `FencedFailuresTest` was seen to fail before failures were fenced.
 
 ## Scripts
 
-`rollout-row` passes: no row escaped.
+`rollout-row` passes: no row escaped. `failed-message-escapes-check` showed the message's way on real processes, and now passes, also
+with `CONTROL=1`.
 
 ## Cost
 

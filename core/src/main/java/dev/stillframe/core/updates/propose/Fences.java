@@ -5,6 +5,7 @@ import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.Candidates;
+import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
@@ -12,6 +13,7 @@ import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.work.Subject;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Result;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps out of the block that is being cut whatever a release that is being deployed could not read. Only the leader judges that. */
@@ -57,6 +60,43 @@ final class Fences {
      */
     boolean admit(Cut cut, Task.Maker maker, Task task, Execution execution) throws Refusal {
         Shard shard = task.invocation().shard();
+        return admit(cut, maker.subject(), shard, next -> tryEffects(next, shard, maker.message(), execution));
+    }
+
+    /**
+     * The same of a message's failure, which takes it out of a queue that its sender's group may have yet to check, and keeps
+     * it or its callback's context in this one.
+     */
+    boolean admitFailure(Cut cut, Message message) throws Refusal {
+        Catalog catalog = cut.run().catalog();
+        if (fences.isEmpty() || !catalog.isShard(message.channel().to())) {
+            return true;
+        }
+        Subject subject = Task.makerOf(message).subject();
+        if (isInQuarantine(cut, subject)) {
+            return true;
+        }
+        return admit(cut, subject, catalog.shard(message.channel().to()), next -> {
+            if (message.letter().callback() == null || message.letter().wasTimer()) {
+                next.tryKept(message.channel(), message.letter());
+            } else {
+                next.tryLetter(message.channel(), message.letter());
+            }
+            return next.obstacles();
+        });
+    }
+
+    /** Such a message may have stalled in a constructor, which must not run again. */
+    private static boolean isInQuarantine(Cut cut, Subject subject) {
+        try {
+            return !cut.admits(subject);
+        } catch (Refusal _) {
+            return true;
+        }
+    }
+
+    private boolean admit(Cut cut, Subject subject, Shard shard, Function<Readability, List<String>> trial)
+            throws Refusal {
         for (Fence fence : fences) {
             Release release = fence.release();
             if (!release.application().equals(shard.placement().release().application())) {
@@ -75,8 +115,7 @@ final class Fences {
                                     code.with(cut.run().catalog().homes()),
                                     limits))
                     .anew();
-            List<String> obstacles =
-                    cut.guarded(maker.subject(), () -> tryEffects(next, shard, maker.message(), execution));
+            List<String> obstacles = cut.guarded(subject, () -> trial.apply(next));
             if (!obstacles.isEmpty()) {
                 throw new Refusal(
                         Code.UNAVAILABLE,

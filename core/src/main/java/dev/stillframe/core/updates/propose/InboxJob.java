@@ -362,6 +362,15 @@ final class InboxJob implements Job {
     /** A failure goes to the callback, or else is kept. If neither can be, the message stays where it is. */
     private boolean commit(Cut cut, Item.Delivery delivery, @Nullable Execution execution) {
         Message message = delivery.message();
+        if (message.sequence() > skippedUpTo && delivery.inputs().failure() != null) {
+            try {
+                if (!leading.fences().admitFailure(cut, message)) {
+                    return waitBecause("it fails, and a deployment must judge it first");
+                }
+            } catch (Refusal e) {
+                return waitBecause(e.failure().message());
+            }
+        }
         Failure failure =
                 message.letter().callback() == null ? delivery.inputs().failure() : null;
         if (failure != null) {
