@@ -16,14 +16,20 @@ Nothing records that service's types, and a plain number's bytes do not tell.
 While any message waits for a service that an earlier release removed, only a jar that has run may bring it back. `drop` is the
 other way out.
 
+A jar that had run could still have another type than the one that set the timer, which `old-timer-retyped-by-rollback` showed on real
+processes. A deployment now first makes the missing record from the last jar that had the service (`TypeRecovery`). A group keeps
+three jars. If 0.2.0 has deleted that one, nothing is left that tells the type, and any jar that has run is taken: to refuse them all
+would leave only `drop`.
+
 ## Test
 
-`UnrecordedTypesTest.aRemovedServicesMessagesKeepOutANewJar`, seen to fail without the fix.
+`UnrecordedTypesTest.aRemovedServicesMessagesKeepOutANewJar`, seen to fail without the fix. So was
+`theLastJarThatHadTheServiceSaysWhichTypeTheyHave`, with the recovery's writing edited out.
 
 ## Scripts
 
-`old-timer-retyped` passes, also with `CONTROL=1`.
+`old-timer-retyped` and `old-timer-retyped-by-rollback` pass, also with `CONTROL=1`.
 
 ## Cost
 
-Such a service takes two deployments to return in a new jar.
+A deployment may load two old jars first. If the service's last jar is gone, it takes two deployments to return in a new one.

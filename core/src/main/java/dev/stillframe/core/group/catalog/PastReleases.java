@@ -27,8 +27,7 @@ public final class PastReleases {
 
     /** Makes some versions of a release's application the newest on its list. */
     static void add(WritableRows state, Release next, List<String> newest) {
-        byte[] row = state.get(keyOf(next));
-        List<String> versions = row == null ? new ArrayList<>() : new Decoder(row).list(Decoder::string);
+        List<String> versions = new ArrayList<>(of(state, next));
         versions.removeAll(newest);
         versions.addAll(newest);
         List<String> kept = versions.subList(Math.max(0, versions.size() - KEPT), versions.size());
@@ -44,8 +43,13 @@ public final class PastReleases {
 
     /** Whether deploying this release is known to be a rollback. */
     public static boolean includes(Rows state, Release release) {
+        return of(state, release).contains(release.version());
+    }
+
+    /** The versions of a release's application, oldest first. */
+    static List<String> of(Rows state, Release release) {
         byte[] row = state.get(keyOf(release));
-        return row != null && new Decoder(row).list(Decoder::string).contains(release.version());
+        return row == null ? List.of() : new Decoder(row).list(Decoder::string);
     }
 
     private static byte[] keyOf(Release release) {

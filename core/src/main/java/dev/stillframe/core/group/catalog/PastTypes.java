@@ -25,14 +25,16 @@ public final class PastTypes {
         retired.services().forEach(service -> services.add(service.name()));
         List<Offers.Offer> offers = Offers.of(state, retired.name());
         offers.forEach(offer -> services.addAll(offer.types().keySet()));
-        for (String service : services) {
-            byte[] key = keyOf(service);
-            byte[] row = of(state, retired.name(), service, retired, offers)
-                    .write(new Encoder())
-                    .toBytes();
-            if (!Arrays.equals(row, state.get(key))) {
-                state.put(key, row);
-            }
+        services.forEach(service -> note(state, retired, service, offers));
+    }
+
+    static void note(WritableRows state, Program retired, String service, List<Offers.Offer> offers) {
+        byte[] key = keyOf(service);
+        byte[] row = of(state, retired.name(), service, retired, offers)
+                .write(new Encoder())
+                .toBytes();
+        if (!Arrays.equals(row, state.get(key))) {
+            state.put(key, row);
         }
     }
 

@@ -16,6 +16,7 @@ import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.catalog.RolledBackFields;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.catalog.TypeRecovery;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -39,6 +40,7 @@ final class DeployJob implements Job {
     private final boolean activating;
     private byte @Nullable [] jar;
     private final TurnWait turn;
+    private final TypeRecovery recovery;
     private boolean reviewed;
     private boolean broughtJar;
 
@@ -51,6 +53,9 @@ final class DeployJob implements Job {
         this.activating = jar == null;
         this.jar = jar;
         this.turn = new TurnWait(leading.node(), Reservation.holderOf(release));
+        this.recovery = new TypeRecovery(
+                leading.catalogs()::placement,
+                past -> leading.catalogs().problemsOf(List.of(past)).findAny().isPresent());
         this.data = new DataCheck(leading, rereads, activating);
     }
 
@@ -104,7 +109,9 @@ final class DeployJob implements Job {
             jar = null;
             return false;
         }
-        Placement placement = leading.catalogs().placement(release);
+        cut.whenDiscarded(recovery::restart);
+        boolean recovered = activating || recovery.advance(cut.writes(), release, cut::want);
+        Placement placement = recovered ? leading.catalogs().placement(release) : null;
         long givingUpAt = ticket.deadlineAt() - (rereads.isReading(release) ? REPLY_MICROS : 0);
         if (givingUpAt <= leading.node().now() || Jars.find(cut.run().state(), release) == null) {
             cut.refuse(

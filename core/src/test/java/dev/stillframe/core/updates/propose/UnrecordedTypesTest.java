@@ -11,11 +11,15 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.catalog.TypeRecovery;
 import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Draft;
@@ -83,6 +87,29 @@ class UnrecordedTypesTest {
         assertThat(obstacles(next, letter)).isEmpty();
     }
 
+    @Test
+    void theLastJarThatHadTheServiceSaysWhichTypeTheyHave() throws InvalidApplication {
+        byte[] doubles = jarOf("int id", "Double");
+        byte[] integers = jarOf("int id", "Integer");
+        Placement older = placementOf(doubles);
+        Placement writer = placementOf(integers);
+        for (Placement ran : List.of(older, writer)) {
+            state.put(Deployment.key(), Deployment.of(null).with(ran.release()).toBytes());
+            PastReleases.retireFor(state, ran.release());
+        }
+        Jars.store(state, older.release(), doubles, false);
+        Jars.store(state, writer.release(), integers, false);
+        new Leftovers(List.of(), List.of(Leftovers.Service.of(writer.shards().toList()))).store(state);
+        byte[] cents = shardOf(writer).service().method("pay").argument().toBytes(500);
+        var letter = new Letter("bank", "pay", cents, null, new byte[0], null);
+
+        var recovery = new TypeRecovery(release -> release.equals(writer.release()) ? writer : older, _ -> false);
+        assertThat(recovery.advance(state, older.release(), () -> {})).isTrue();
+
+        assertThat(obstacles(older, letter)).singleElement().asString().contains("from Integer to Double");
+        assertThat(obstacles(writer, letter)).isEmpty();
+    }
+
     private static Entry rowWith(String type, String value) throws InvalidApplication {
         Shard writer = shardOf(bank("int id, " + type + " credit"));
         TableType table = writer.service().tables().getFirst();
@@ -108,13 +135,20 @@ class UnrecordedTypesTest {
     }
 
     private static Placement bank(String fields) throws InvalidApplication {
-        byte[] jar = TestJars.compile("""
+        return placementOf(jarOf(fields, "Integer"));
+    }
+
+    private static byte[] jarOf(String fields, String cents) {
+        return TestJars.compile("""
                 record Account(%s) {}
                 @Application(name = "bank", services = Bank.class) @Service(name = "bank") class Bank {
                     static final Table<Integer, Account> ALL = Table.of("all", Integer.class, Account.class);
-                    public static void pay(Update cx, Integer cents) {}
+                    public static void pay(Update cx, %s cents) {}
                 }
-                """.formatted(fields));
+                """.formatted(fields, cents));
+    }
+
+    private static Placement placementOf(byte[] jar) throws InvalidApplication {
         return new Placement(new Release("bank", Release.versionOf(jar), 1), Program.load(jar, 1), 1);
     }
 }
