@@ -187,6 +187,11 @@ public final class ServiceMethod {
         return key != null;
     }
 
+    /** Whether a constructor may make an update's shard key anything but what the client has typed. */
+    public boolean computesShardKey() {
+        return kind == Kind.UPDATE && key != null && !key.recipes().isEmpty();
+    }
+
     /** Which of so many shards an argument picks, or -1 if its key is null or the method has none. */
     public int shardOf(@Nullable Object argument, int shards) {
         if (key == null || argument == null) {

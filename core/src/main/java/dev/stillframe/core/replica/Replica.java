@@ -259,7 +259,7 @@ public final class Replica {
         }
         protocols.serviceJobs.turn();
         if (voter != null) {
-            voter.replication.absorb(protocols.reads.inquiries());
+            voter.replication.absorb(protocols.reads.inquiries(), protocols.submissions);
             voter.feedServer.turn();
             voter.rowServer.turn();
             voter.exportServer.turn();

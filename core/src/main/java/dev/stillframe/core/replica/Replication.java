@@ -26,6 +26,7 @@ import dev.stillframe.core.updates.propose.Proposer;
 import dev.stillframe.core.updates.propose.Replies;
 import dev.stillframe.core.updates.reproduce.Reproducer;
 import dev.stillframe.core.updates.submit.Forward;
+import dev.stillframe.core.updates.submit.Submissions;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -155,7 +156,7 @@ final class Replication implements Raft.Events {
     }
 
     /** The first half of a turn: takes in what consensus has decided. */
-    void absorb(Inquiries inquiries) {
+    void absorb(Inquiries inquiries, Submissions submissions) {
         applier.history()
                 .trim(Math.max(ledger.certified().height(), ledger.oldest().height()));
         applier.catchUp();
@@ -170,7 +171,8 @@ final class Replication implements Raft.Events {
                 && clockPoll.isSure()
                 && clockSearch.settle(ledger.tip())) {
             proposer = new Proposer(
-                    new Proposer.Parts(node, ledger, raft, catalogs, inquiries, jobs, applier.receipts(), leaders),
+                    new Proposer.Parts(
+                            node, ledger, raft, catalogs, inquiries, submissions, jobs, applier.receipts(), leaders),
                     horizon,
                     frames,
                     new Proposer.Events() {

@@ -32,8 +32,8 @@ import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Every instruction of a record's constructor, and of the jar's code that it leads to. Line numbers, the names of lambdas and
- * components that are only kept do not count.
+ * Every instruction of a record's constructor, and of the jar's code that it leads to. Line numbers, the names of lambdas,
+ * components that are only kept and static initializers do not count.
  */
 final class Listing {
     private final Classes classes;
@@ -103,8 +103,6 @@ final class Listing {
                 case TableSwitchInsnNode choice -> placesOf(choice.dflt, choice.labels, places);
                 case MethodInsnNode call -> callees(call.owner, call.name, call.desc);
                 case InvokeDynamicInsnNode dynamic -> handles(dynamic);
-                case FieldInsnNode field
-                when field.getOpcode() == Opcodes.GETSTATIC -> callees(field.owner, "<clinit>", "()V");
                 case TypeInsnNode type when type.getOpcode() == Opcodes.NEW -> methodsOf(type.desc);
                 default -> "";
             };
@@ -149,7 +147,9 @@ final class Listing {
 
     /** The JDK may call any method of an object that it is given, such as a comparator. */
     private List<Integer> methodsOf(String name) {
-        return reach(type -> type.name.equals(name) && type.recordComponents == null, _ -> true);
+        return reach(
+                type -> type.name.equals(name) && type.recordComponents == null,
+                method -> !method.name.equals("<clinit>"));
     }
 
     private List<Integer> reach(Predicate<ClassNode> types, Predicate<MethodNode> methods) {

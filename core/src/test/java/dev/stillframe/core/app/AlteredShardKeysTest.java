@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An update's argument must pick the same shard in each version, or its retry would run again in another. */
+/** An update's argument must pick the same shard in each version, or it would miss its rows. */
 class AlteredShardKeysTest {
     private static final String SHOP = """
             @Application(name = "shop", services = Orders.class) class Shop {}
@@ -59,7 +59,6 @@ class AlteredShardKeysTest {
             buyer = Optional.of(buyer).map(String::%s).get();                                                | trim | strip
             class Rule { String of(String name) { return name.%s(); } } buyer = new Rule().of(buyer);        | trim | strip
             enum Rule { A; String of(String name) { return name.%s(); } } buyer = Rule.A.of(buyer);          | trim | strip
-            class Rule { static final String END = " x".%s(); } buyer = buyer + Rule.END;                    | trim | strip
             var text = new StringBuilder(); text.append(%s); buyer = text.toString();                        | buyer | seller
             char[] letters = buyer.toCharArray(); letters[0] = %s; buyer = String.valueOf(letters);          | 65 | 66
             if (buyer.length() > %s) { buyer = buyer.substring(0, 2); }                                      | 3 | 4
@@ -80,6 +79,15 @@ class AlteredShardKeysTest {
                 .replace("TENANT", "");
 
         assertThat(Program.load(TestJars.compile(wider), 1).incompatibilities(load("ORDER", body), false, true))
+                .isEmpty();
+    }
+
+    @Test
+    void aClassWhoseConstantItUsesMayGainAnother() throws InvalidApplication {
+        String body =
+                "enum Tier { A %s } class Rule { static final String END = \" x\".trim() %s; } buyer += Rule.END + Tier.A;";
+
+        assertThat(obstacles("ORDER", body.formatted("", ""), body.formatted(", B", ", MORE = END.trim()")))
                 .isEmpty();
     }
 

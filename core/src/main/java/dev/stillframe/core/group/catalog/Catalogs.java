@@ -165,6 +165,11 @@ public final class Catalogs {
         return null;
     }
 
+    /** Like {@link #placement}, but it loads nothing. */
+    public @Nullable Placement placementIfLoaded(Release release) {
+        return loaded.has(release) ? placement(release) : null;
+    }
+
     /** Whether a row names a release that this node cannot load, since no deployment has brought it the jar. */
     public boolean lacksJarOf(byte @Nullable [] row) {
         return Deployment.of(row).releases().stream()

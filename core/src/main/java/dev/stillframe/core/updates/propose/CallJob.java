@@ -12,6 +12,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.block.Item;
@@ -38,6 +39,9 @@ final class CallJob implements Job {
     private long generation;
 
     private @Nullable Parsed parsed;
+
+    /** For its receipt in other shards. It holds only for the code that made {@link #parsed}. */
+    private Rerouting.@Nullable Search search;
 
     /** Whether no shard here has a receipt of its attempt. None can appear while it waits. */
     private boolean neverRan;
@@ -183,6 +187,19 @@ final class CallJob implements Job {
         if (call == null) {
             return false;
         }
+        if (key != null) {
+            if (search == null) {
+                search = leading.rerouting().search(cut, ticket, request, mostDecodedBytes());
+            }
+            if (search == null || !search.isOver()) {
+                return false;
+            }
+            Response first = search.found();
+            if (first != null) {
+                cut.reply(ticket, first);
+                return true;
+            }
+        }
         Trial.Ready ready = trial.attempt(cut, makerOf(call));
 
         if (ready == null || cut.holdsMessagesOf(ready.execution())) {
@@ -226,6 +243,7 @@ final class CallJob implements Job {
             }
             parsed = parseWithinRoom(cut, byKey);
             request = request.to(parsed.shard());
+            search = null;
         }
         generation = catalog.homes().generationOf(service.name());
         // What an earlier try read lay in other tables.
@@ -293,16 +311,19 @@ final class CallJob implements Job {
                 return null;
             }
             parsed = parseWithinRoom(cut, request);
+            search = null;
         }
         return parsed;
     }
 
     /** One that may have run cannot be refused, since its receipt may be found only through its shard key. */
+    private long mostDecodedBytes() {
+        return mayHaveRun && !neverRan ? Long.MAX_VALUE : leading.backlog().mostDecodedBytes();
+    }
+
     private Parsed parseWithinRoom(Cut cut, Request call) throws Refusal {
-        long mostBytes =
-                mayHaveRun && !neverRan ? Long.MAX_VALUE : leading.backlog().mostDecodedBytes();
+        long mostBytes = mostDecodedBytes();
         Catalog catalog = cut.run().catalog();
-        return cut.guarded(
-                Parsed.subjectOf(call), () -> Parsed.within(mostBytes, call, catalog, node.limits(), node.group()));
+        return cut.guarded(Parsed.subjectOf(call), () -> leading.rerouting().parse(mostBytes, call, catalog));
     }
 }

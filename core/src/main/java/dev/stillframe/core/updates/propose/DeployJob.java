@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Candidates;
@@ -14,6 +15,7 @@ import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.PossibleHome;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Reservation;
+import dev.stillframe.core.group.catalog.RivalReleases;
 import dev.stillframe.core.group.catalog.RolledBackFields;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.catalog.TypeRecovery;
@@ -166,6 +168,7 @@ final class DeployJob implements Job {
         if (deployed != null) {
             Offers.note(cut.writes(), placement);
             RolledBackFields.noteOffer(cut.writes(), deployed, placement);
+            RivalReleases.offered(cut.writes(), placement, cut.stamp());
         }
         boolean first = broughtJar && reservation(cut) == null;
         new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first, newHomes)
@@ -173,10 +176,12 @@ final class DeployJob implements Job {
     }
 
     /** Takes back what the latest try alone has brought, since it will have no second round. */
-    static Answer abandon(Cut cut, Release release, boolean refused) {
+    static Answer abandon(Cut cut, Release release, boolean refused, Limits limits) {
         Reservation held = Reservation.heldBy(cut.run().state(), Reservation.holderOf(release));
         if (held != null) {
-            Offers.takeBack(cut.writes(), release);
+            if (Offers.takeBack(cut.writes(), release)) {
+                RivalReleases.takenBack(cut.writes(), release, cut.stamp(), limits);
+            }
             held.newHomes().forEach(home -> home.forget(cut.writes()));
             if (refused && held.broughtJar()) {
                 Jars.remove(cut.writes(), release);
@@ -245,6 +250,8 @@ final class DeployJob implements Job {
         Candidates.activated(cut.writes(), release, cut.stamp());
         if (deployed != null && cut.run().regime().version() >= Version.THIRD) {
             RolledBackFields.note(cut.writes(), deployed, placement);
+            RivalReleases.replaced(
+                    cut.writes(), deployed, release, cut.stamp(), leading.node().limits());
             Offers.close(cut.writes(), release);
         }
         if (reserves(cut)) {

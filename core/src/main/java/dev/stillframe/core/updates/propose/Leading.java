@@ -35,4 +35,5 @@ record Leading(
         Backlog backlog,
         RepairPace repairs,
         Fences fences,
+        Rerouting rerouting,
         Replies replies) {}

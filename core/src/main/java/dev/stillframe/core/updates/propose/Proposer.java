@@ -38,6 +38,7 @@ import dev.stillframe.core.updates.block.ReceiptIndex;
 import dev.stillframe.core.updates.reproduce.Finding;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Forward;
+import dev.stillframe.core.updates.submit.Submissions;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -105,6 +106,7 @@ public final class Proposer {
             Raft raft,
             Catalogs catalogs,
             Inquiries inquiries,
+            Submissions submissions,
             ServiceJobs worker,
             ReceiptIndex receipts,
             Leaders leaders) {}
@@ -149,6 +151,7 @@ public final class Proposer {
                 new Backlog(node.settings(), node.memory()),
                 new RepairPace(node, ledger, raft),
                 new Fences(parts.catalogs(), node.limits()),
+                new Rerouting(node, parts.catalogs(), parts.submissions()),
                 new Replies(node, parts.leaders(), raft.term()));
         this.pipeline = new Pipeline(leading, raft, events);
         this.mail = new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(job)));
@@ -226,7 +229,7 @@ public final class Proposer {
                 }
                 yield job;
             }
-            case Command.Recall recall -> new RecallJob(ticket, recall.request());
+            case Command.Recall recall -> new RecallJob(ticket, recall.request(), recall.layout());
             case Command.Install install -> new DeployJob(leading, rereads, ticket, install.release(), install.jar());
             case Command.Activate activate -> new DeployJob(leading, rereads, ticket, activate.release(), null);
             case Command.Equip equip ->
@@ -239,7 +242,8 @@ public final class Proposer {
             case Command.Renew renew -> new RenewalJob(ticket, renew.holder());
             case Command.Unreserve done -> new RequestJob(ticket, cut -> ReserveJob.end(cut, done.holder()));
             case Command.Abandon abandon ->
-                new RequestJob(ticket, cut -> DeployJob.abandon(cut, abandon.release(), abandon.refused()));
+                new RequestJob(
+                        ticket, cut -> DeployJob.abandon(cut, abandon.release(), abandon.refused(), node.limits()));
             case Command.Withdraw withdraw ->
                 new RequestJob(ticket, cut -> DeployJob.withdraw(cut, withdraw.release()));
             case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
@@ -484,6 +488,7 @@ public final class Proposer {
             return;
         }
         leading.fences().renew(tip.state(), cut.stamp());
+        leading.rerouting().renew(cut.run().state(), cut.stamp());
         leading.claimants().forEach(trial -> trial.carryClaim(cut));
         leading.claimants().clear();
         runOnWorker(

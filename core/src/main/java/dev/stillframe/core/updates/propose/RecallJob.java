@@ -12,8 +12,8 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Looks in all of a service's shards here for the receipt of a keyed update that today's code refuses. It runs nothing. */
-record RecallJob(Ticket ticket, Request request) implements Job {
+/** Looks in all of a service's shards here for the receipt of a keyed update that today's code refuses or reroutes. It runs nothing. */
+record RecallJob(Ticket ticket, Request request, @Nullable String layout) implements Job {
     private static final Pattern SHARD_NUMBER = Pattern.compile("-\\d+$");
 
     /** The index of receipts belongs to the service worker. */
@@ -29,6 +29,10 @@ record RecallJob(Ticket ticket, Request request) implements Job {
 
     @Override
     public boolean attempt(Cut cut) {
+        if (layout != null && !layout.equals(Rerouting.layoutOf(cut.run().catalog(), request.service()))) {
+            cut.refuse(ticket, new Failure(Code.UNAVAILABLE, "the groups differ on " + request.service()));
+            return true;
+        }
         var key = new Identity.Key(Objects.requireNonNullElse(request.idempotencyKey(), ""));
         boolean alike = false;
         for (Shelf shelf : cut.shelves()) {
@@ -62,7 +66,7 @@ record RecallJob(Ticket ticket, Request request) implements Job {
             return cut.findReceipt(shard, key);
         }
         Receipt receipt = serviceOf(shard).equals(serviceOf(request.service())) ? cut.findReceipt(shard, key) : null;
-        return receipt != null && receipt.shardKeyHash().isPresent() ? receipt : null;
+        return receipt != null && (layout != null || receipt.shardKeyHash().isPresent()) ? receipt : null;
     }
 
     private static String serviceOf(String name) {

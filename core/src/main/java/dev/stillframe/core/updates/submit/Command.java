@@ -22,8 +22,12 @@ public sealed interface Command {
         }
     }
 
-    /** Asks for the reply to a keyed update if it has run, and otherwise is a {@link Barrier}. From cluster version 3 on. */
-    record Recall(Request request) implements Command {}
+    /**
+     * Asks for the reply to a keyed update if it has run, and otherwise is a {@link Barrier}. From cluster version 3 on.
+     *
+     * @param layout if given, it is refused unless the group has this release and these shards of the service
+     */
+    record Recall(Request request, @Nullable String layout) implements Command {}
 
     /** Commits a block, so that its stamp is later than every update acknowledged so far. */
     record Barrier() implements Command {}
@@ -110,7 +114,7 @@ public sealed interface Command {
             case 18 -> new Reserve(in.string());
             case 17 -> new Renew(in.string());
             case 16 -> new Unreserve(in.string());
-            case 15 -> new Recall(Request.parse(in));
+            case 15 -> new Recall(Request.parse(in), in.optionalString());
             case 8 -> new DescribeShards(in.string());
             case 9 -> {
                 var reshard = new ReshardService(in.string(), in.below(Integer.MAX_VALUE));
@@ -131,7 +135,10 @@ public sealed interface Command {
                     call.parsed().write(out);
                 }
             }
-            case Recall recall -> recall.request().write(out.u8(15));
+            case Recall recall -> {
+                recall.request().write(out.u8(15));
+                out.optionalString(recall.layout());
+            }
             case Barrier _ -> out.u8(1);
             case Install install -> {
                 install.release().write(out.u8(2));

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * Today's code may refuse the retry of an update that an earlier version ran. So before an update with an idempotency key is
  * refused for its name or its argument, each group that could have run it is asked for its receipt.
  */
-final class Recall {
+public final class Recall {
     /** Groups are asked together only as far as the copies of the argument fit in this. */
     private static final int MOST_BYTES_AT_ONCE = 64 << 10;
 
@@ -32,15 +32,16 @@ final class Recall {
     private int awaited;
     private boolean ended;
 
-    Recall(
+    /** {@code done} is given {@code refusal} if every group has said that it has no receipt. */
+    public Recall(
             Submissions submissions,
-            Request request,
+            Command.Recall command,
             long after,
             long deadlineAt,
             Failure refusal,
             Consumer<Response> done) {
         this.submissions = submissions;
-        this.command = new Command.Recall(request.to(request.service()));
+        this.command = command;
         this.after = after;
         this.deadlineAt = deadlineAt;
         this.refusal = refusal;
@@ -64,7 +65,7 @@ final class Recall {
                 : shards.stream().map(Shard::group).distinct().toList();
     }
 
-    void ask(List<Integer> groups) {
+    public void ask(List<Integer> groups) {
         unasked.addAll(groups);
         awaited = groups.size();
         int atOnce = Math.max(1, MOST_BYTES_AT_ONCE / Math.max(1, command.bytes()));

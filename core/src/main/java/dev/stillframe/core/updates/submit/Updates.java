@@ -173,7 +173,8 @@ public final class Updates {
             update.done().accept(e.failure());
             return;
         }
-        new Recall(submissions, request, update.after(), update.deadlineAt(), failure, update.done()).ask(groups);
+        var command = new Command.Recall(request.to(request.service()), null);
+        new Recall(submissions, command, update.after(), update.deadlineAt(), failure, update.done()).ask(groups);
     }
 
     private void refuseUnlessRoom(int group, Request request) throws Refusal {

@@ -1,0 +1,41 @@
+# Bug 209: a keyed retry ran twice after a change to the record that its shard key came from
+
+Found by the tester of the second fixes (a model).
+
+## How it showed
+
+A deployment made a component's constructor lower-case the text that the shard key was taken from. 12 orders, each retried under its
+key, left more than 12 rows.
+
+## Cause
+
+That a retry meets its receipt rested on `deploy` seeing every change of the key in the code (bugs 55 and 177). It did not see
+components' constructors, code that only the JDK calls, or repeated operands, and a rollback was never compared.
+
+## Fix
+
+Nothing rests on that comparison any more. Each group lists the releases that may have taken a call which can still be retried
+(`RivalReleases`): those that it has replaced within the life of a key, and those that it has agreed to. If a constructor makes a
+method's shard key in any of them, the leader runs that release on each keyed call too (`Rerouting`). Where it picks another shard,
+that group is asked for the receipt before the call runs. If the release is not loaded, all the service's groups are.
+
+A group answers only if it runs the asker's release and agrees where the shards are. So it cannot run the call afterwards, and no
+receipt slips by in a move. `deploy` still refuses the changes that it sees, since they also part rows from their keys.
+
+## Test
+
+`ReroutedRetriesTest`: a component's constructor, a `toString` that the JDK calls and a constant, each forward and back; leaders that
+have restarted; and groups on different versions. Those five cases were seen to fail without the search. A sixth shows that a call
+which keeps its shard needs no other group.
+
+## Scripts
+
+`retry-after-component-shard-key` passes, with the deployment taken and 12 rows. Its control passes, and so do
+`retry-after-lambda-shard-key`, `retry-after-new-shard-key` and `retry-after-rollback`.
+
+## Cost
+
+For the life of a key after a deployment, such a method's keyed calls are parsed once more for each replaced release. One whose shard
+has changed needs the other group, and is `unavailable` while the groups run different versions. On a leader that no longer has a
+listed release loaded, as after a restart, each needs all the service's groups. A release that was given up halfway stays listed
+until the next deployment. Methods whose key is kept as it is typed pay nothing. It begins at `stillframe upgrade`.

@@ -1,0 +1,102 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.simulator.Machine;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A keyed update runs once, whatever a deployment does to the way in which its shard key is computed. */
+class ReroutedRetriesTest {
+    private static final String SOURCE = """
+            record Email(String text) { Email { text = text.trim() /*component .toLowerCase(Locale.ROOT) component*/; } }
+            record Tag(String text) { public String toString() { return text /*callback + "!" callback*/; } }
+            class Rule { static final String END = "x".trim() /*constant + "y" constant*/; }
+            record Order(@ShardKey String buyer, Email email, Tag tag) { Order { buyer = email.text() + List.of(tag) + Rule.END; } }
+            @Application(name = "shop", services = Shop.class) @Service(name = "shop", shards = 4) class Shop {
+                @Exposed public static long order(Update cx, Order order) { return cx.newId(); }
+                /*other @Exposed public static void other(Update cx, @ShardKey int id) {} other*/
+            }
+            """;
+    private static final byte[] FIRST = TestJars.compile(SOURCE);
+    private static final int ORDERS = 12;
+
+    private final Stage stage = new Stage(FIRST, 2);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"component", "callback", "constant"})
+    void aRetryGetsItsFirstReply(String change) {
+        List<String> first = orders("first");
+        stage.cluster.deploy(changed(change), 1);
+        assertThat(orders("first")).isEqualTo(first).doesNotHaveDuplicates();
+
+        List<String> second = orders("second");
+        stage.cluster.deploy(FIRST, 1);
+        assertThat(orders("second")).isEqualTo(second).doesNotHaveDuplicates().doesNotContainAnyElementsOf(first);
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void alsoFromLeadersThatHaveNotLoadedTheOldRelease() {
+        List<String> first = orders("first");
+        stage.cluster.deploy(changed("component"), 1);
+        stage.cluster.deploy(changed("constant"), 1);
+        stage.cluster.machines().forEach(Machine::kill);
+        stage.cluster.machines().forEach(Machine::start);
+        stage.cluster.awaitReady();
+
+        assertThat(orders("first")).isEqualTo(first);
+    }
+
+    @Test
+    void whileGroupsRunDifferentVersionsNoCallRunsInBoth() {
+        stage.upgradeAllBut(1, changed("component"));
+        List<String> byNew = orders(0, "first");
+        List<String> byOld = orders(3, "first");
+        stage.cluster.deploy(FIRST, 1);
+        List<String> last = orders("first");
+
+        assertThat(byNew).contains("unavailable");
+        for (int i = 0; i < ORDERS; i++) {
+            assertThat(List.of(byNew.get(i), byOld.get(i))).isSubsetOf("unavailable", last.get(i));
+        }
+    }
+
+    @Test
+    void aCallThatKeepsItsShardNeedsNoOtherGroup() {
+        List<String> own = IntStream.range(0, ORDERS)
+                .mapToObj(n -> order(0, "first", n).body().get("heights").has("g0") ? "ok" : "")
+                .toList();
+        stage.cluster.deploy(changed("other"), 1);
+        stage.cluster.group(1).forEach(Machine::kill);
+
+        assertThat(own).contains("ok");
+        IntStream.range(0, ORDERS)
+                .filter(n -> !own.get(n).isEmpty())
+                .forEach(n -> order(0, "second", n).result());
+    }
+
+    private static byte[] changed(String change) {
+        return TestJars.compile(SOURCE.replace("/*" + change, "").replace(change + "*/", ""));
+    }
+
+    private List<String> orders(String round) {
+        stage.runFor(200);
+        return orders(0, round);
+    }
+
+    private List<String> orders(int node, String round) {
+        return IntStream.range(0, ORDERS)
+                .mapToObj(n -> order(node, round, n).outcome())
+                .toList();
+    }
+
+    private Stage.Reply order(int node, String round, int n) {
+        String argument = "{'email':{'text':'Buyer" + n + "'},'tag':{'text':'t'}}";
+        return stage.await(stage.startUpdate(node, "shop.order", argument, round + n));
+    }
+}
