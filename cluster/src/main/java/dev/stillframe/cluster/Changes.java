@@ -72,6 +72,21 @@ public record Changes(
         }
     }
 
+    /** {@link #from}, or for a {@code group add} of release 0.2.0, which noted none, the file's topology without its new groups. */
+    public @Nullable Topology begunFrom(Topology now) {
+        int before = now.nodes() - moving.size();
+        if (from != null
+                || !unfinished.equals(Growth.ADD_GROUPS)
+                || now.epoch() == 0
+                || moving.isEmpty()
+                || moving.getFirst() != before
+                || !moving.stream().allMatch(now::hasNode)) {
+            return from;
+        }
+        List<Seat> seats = List.copyOf(now.seats().subList(0, before));
+        return new Topology(now.epoch() - 1, now.version(), now.foundingGroups(), now.replicas(), now.voting(), seats);
+    }
+
     Changes from(@Nullable Topology earlier) {
         return new Changes(unfinished, moving, formerSizes, keyEnds, earlier);
     }

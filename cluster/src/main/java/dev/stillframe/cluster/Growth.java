@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 public final class Growth implements AutoCloseable {
     static final String UPGRADE = "upgrade";
 
-    private static final String ADD_GROUPS = "group add";
+    static final String ADD_GROUPS = "group add";
     private static final String ADD_READERS = "reader add";
     private static final String RESIZE = "replicas ";
     private static final int MOST_READERS_AT_ONCE = 100;
@@ -135,8 +135,14 @@ public final class Growth implements AutoCloseable {
                 .filter(group -> !silent.contains(group))
                 .toList();
         require(!rest.isEmpty(), "no group answers");
+        // With no epoch they only answer, so a refusal leaves no group marked.
+        askToWriteOff(silent, rest, "");
+        askToWriteOff(silent, rest, "&epoch=" + topology().epoch());
+    }
+
+    private void askToWriteOff(List<Integer> silent, List<Integer> rest, String query) {
         for (int group : silent) {
-            String path = "/v1/admin/write-off?epoch=" + topology().epoch() + "&silent=" + group;
+            String path = "/v1/admin/write-off?silent=" + group + query;
             watch.await(
                     "the other groups to do without " + Topology.groupName(group),
                     () -> rest.stream()

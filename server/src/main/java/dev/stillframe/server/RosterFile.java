@@ -75,7 +75,7 @@ record RosterFile(NodeFolder folder, DataFolder data) {
      * held back: they have no vote yet, and an old disk that did not know of them could serve without asking them.
      */
     private Roster heldBack(Roster roster, @Nullable Roster known) {
-        Topology begun = folder.config().changes().from();
+        Topology begun = folder.config().changes().begunFrom(folder.config().topology());
         if (known != null && (begun == null || known.topology().epoch() >= begun.epoch())) {
             begun = known.topology();
         }

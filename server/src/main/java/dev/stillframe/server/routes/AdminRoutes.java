@@ -152,7 +152,7 @@ public final class AdminRoutes {
     }
 
     private Route writeOff(HttpRequest head) {
-        long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE - 1);
+        long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE - 1, Retirement.ANY_EPOCH);
         int silent = (int) parameter(head, "silent", 0, Topology.MOST_GROUPS - 1);
         return ofThirdVersion(toLeader(head, _ -> new Command.WriteOff(silent, epoch)));
     }

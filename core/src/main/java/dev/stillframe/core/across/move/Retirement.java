@@ -123,7 +123,7 @@ public final class Retirement {
         return waiting;
     }
 
-    /** Writes a group off, or says what must end first.  */
+    /** Writes a group off, or says what must end first. For {@link #ANY_EPOCH} it only says whether it would. */
     static List<String> writeOff(WritableRows state, Catalog catalog, long stamp, int group, long epoch, Node node)
             throws Refusal {
         List<String> underWay = check(state, catalog, stamp, group, epoch, node);
@@ -136,6 +136,9 @@ public final class Retirement {
                     Code.BAD_REQUEST,
                     "a deployment that was interrupted may have put " + unsettled + " in " + Topology.groupName(group)
                             + ", so start that group. Deploy again first, once it runs");
+        }
+        if (epoch == ANY_EPOCH) {
+            return List.of();
         }
         WrittenOff before = WrittenOff.of(state);
         Stream<Integer> earlier = before.epoch() == epoch ? before.groups().stream() : Stream.empty();
