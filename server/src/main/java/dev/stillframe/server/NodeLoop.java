@@ -402,6 +402,11 @@ final class NodeLoop {
         }
 
         @Override
+        public void arriving(int node) {
+            Halt.onFailure(() -> replica.arriving(node));
+        }
+
+        @Override
         public void linkDown(int node) {
             alone |= settings.topology().nodes() > node && settings.topology().areSiblings(node, settings.self());
             Halt.onFailure(() -> replica.linkDown(node));

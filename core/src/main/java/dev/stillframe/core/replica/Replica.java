@@ -87,6 +87,15 @@ public final class Replica {
         dispatcher.receive(from, batch, offset, length);
     }
 
+    /** Hears, every 50 ms or so, that one batch is still arriving from a peer, whose heartbeats wait behind it. */
+    public void arriving(int peer) {
+        if (voter != null && node.topology().hasNode(peer) && node.topology().areSiblings(peer, node.self())) {
+            node.timers().refresh();
+            voter.replication.raft.arriving(node.topology().replicaOf(peer));
+            node.timers().wakeIn(0);
+        }
+    }
+
     /** Hears that a link closed or was refused. This only speeds up failover. */
     public void linkDown(int peer) {
         if (!node.topology().hasNode(peer)) {

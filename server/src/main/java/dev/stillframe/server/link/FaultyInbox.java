@@ -78,6 +78,13 @@ public final class FaultyInbox implements Inbox {
         }
     }
 
+    @Override
+    public void arriving(int node) {
+        if (!dropped.get(node)) {
+            inbox.arriving(node);
+        }
+    }
+
     /** A partition hides a peer's death too. */
     @Override
     public void linkDown(int node) {

@@ -74,6 +74,11 @@ final class FrameReader {
         }
     }
 
+    /** Whether it has read the start of a frame, and not its end. */
+    boolean isPartWay() {
+        return begun;
+    }
+
     void sweep() {
         quietSweeps++;
     }

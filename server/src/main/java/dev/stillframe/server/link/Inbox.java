@@ -9,6 +9,9 @@ public interface Inbox {
      */
     void receive(int node, byte[] batch, int length);
 
+    /** Part of a batch has come from this node, and the whole is taking long. */
+    default void arriving(int node) {}
+
     /** The last link to this node broke, or a new one could not be made. */
     void linkDown(int node);
 }

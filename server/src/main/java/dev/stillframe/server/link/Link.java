@@ -30,6 +30,7 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
 
     private static final int MAX_BACKLOG_BYTES = 16 << 20;
     private static final int HANDSHAKE_TIMEOUT_S = 10;
+    static final long SLOW_FRAME_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** No roster starts with this byte. */
     private static final byte FINGERPRINT = 0;
@@ -46,6 +47,9 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
 
         void received(int node, byte[] batch, int length);
 
+        /** More has come of a batch that is taking long. */
+        default void arriving(int node) {}
+
         /** Called once, established or not. The failure is null if either end chose to close. */
         void closed(Link link, @Nullable Throwable failure);
     }
@@ -61,6 +65,10 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
     /** False while all goes straight to the socket. Asking Netty's queue costs several misses of the cache. */
     private boolean mayHaveBacklog = true;
 
+    /** Whether the frame that is arriving is being timed, and from when. */
+    private boolean timed;
+
+    private long timedSinceNanos;
     private boolean noticeFollows;
     private boolean established;
     private boolean closed;
@@ -229,6 +237,20 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
         if (!closed) {
             reader.read(plain, this);
         }
+        if (!closed && established && reader.isPartWay()) {
+            reportIfSlow();
+        }
+    }
+
+    private void reportIfSlow() {
+        long now = System.nanoTime();
+        if (!timed) {
+            timed = true;
+            timedSinceNanos = now;
+        } else if (now - timedSinceNanos >= SLOW_FRAME_NANOS) {
+            timedSinceNanos = now;
+            listener.arriving(peer());
+        }
     }
 
     @Override
@@ -249,6 +271,7 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
 
     @Override
     public void frame(byte[] bytes, int length) {
+        timed = false;
         if (closed) {
             return;
         }

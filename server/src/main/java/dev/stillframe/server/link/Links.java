@@ -274,6 +274,12 @@ public final class Links {
         }
 
         @Override
+        public final void arriving(int node) {
+            peers[node].used();
+            inbox.arriving(node);
+        }
+
+        @Override
         public final byte[] notice() {
             return membership.notice();
         }

@@ -10,6 +10,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +86,22 @@ class ArrivalsTest {
         assertThat(arrivals.heldBytes()).isZero();
     }
 
+    @Test
+    void aBatchThatTakesLongIsReportedOnlyAsMoreOfItComes() throws InterruptedException {
+        var sibling = new Sender(SIBLING);
+        sibling.begin(LARGE);
+        TimeUnit.NANOSECONDS.sleep(2 * Link.SLOW_FRAME_NANOS);
+        assertThat(sibling.reports).isZero();
+
+        sibling.pass(1);
+        assertThat(sibling.reports).isOne();
+
+        sibling.finish();
+        TimeUnit.NANOSECONDS.sleep(2 * Link.SLOW_FRAME_NANOS);
+        sibling.begin(LARGE);
+        assertThat(sibling.reports).isOne();
+    }
+
     private void fill() {
         others.subList(0, 4).forEach(sender -> sender.begin(LARGE));
     }
@@ -95,6 +112,7 @@ class ArrivalsTest {
 
         final List<Integer> received = new ArrayList<>();
         final Link acceptor;
+        int reports;
         private final EmbeddedChannel far = new EmbeddedChannel();
         private final EmbeddedChannel near = new EmbeddedChannel();
         private final Link dialler;
@@ -126,6 +144,11 @@ class ArrivalsTest {
 
         void pass(int bytes) {
             near.pipeline().fireChannelRead(underWay.readRetainedSlice(bytes));
+        }
+
+        @Override
+        public void arriving(int node) {
+            reports++;
         }
 
         private Link attach(EmbeddedChannel channel, Handshake handshake) {

@@ -204,6 +204,9 @@ final class Election {
     }
 
     private void preVote(int candidate, VoteRequest request) {
+        if (role instanceof Following following) {
+            following.hearCandidate(candidate);
+        }
         if (request.override() && !role.isLoyal()) {
             waiver.hearOf();
         }

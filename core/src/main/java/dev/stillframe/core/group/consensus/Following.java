@@ -18,6 +18,9 @@ final class Following implements Role {
     private long loyalUntilMicros;
     private long suspectUntilMicros;
 
+    /** Until then the leader's bytes count as its heartbeat. */
+    private long trustsBytesUntilMicros;
+
     private long round;
 
     /** The log is known to be the leader's up to here, though perhaps not yet synced. */
@@ -78,7 +81,25 @@ final class Following implements Role {
         }
     }
 
+    /** The leader's heartbeats are behind a batch that is still arriving. It hears in turn that this replica lives. */
+    void hearBytes() {
+        long now = member.nowMicros();
+        if (now < trustsBytesUntilMicros && now >= suspectUntilMicros) {
+            loyalUntilMicros = Math.max(loyalUntilMicros, now + Timing.LOYALTY_MICROS + Timing.ARRIVAL_MICROS);
+            postpone(Timing.ELECTION_MICROS + Timing.ARRIVAL_MICROS);
+            ackDueMicros = now;
+        }
+    }
+
+    /** A replica that campaigns does not lead, whatever else it is sending. */
+    void hearCandidate(int candidate) {
+        if (candidate == leader) {
+            trustsBytesUntilMicros = 0;
+        }
+    }
+
     void receive(Append append) {
+        trustsBytesUntilMicros = member.nowMicros() + Timing.LONGEST_ARRIVAL_MICROS;
         round = Math.max(round, append.round());
         Slice slice = append.slice();
         if (entries.holds(slice.previousIndex(), slice.previousTerm())) {

@@ -112,6 +112,14 @@ final class Progress {
         readiness = Readiness.UNAVAILABLE;
     }
 
+    /** Its replies are behind a batch that is still arriving. */
+    void hearBytes() {
+        long now = member.nowMicros();
+        if (now - heardMicros < Timing.LONGEST_ARRIVAL_MICROS) {
+            patientUntilMicros = Math.max(patientUntilMicros, now + Timing.ARRIVAL_MICROS);
+        }
+    }
+
     void receive(Ack ack) {
         if (ack.index() <= entries.lastIndex() && admit(ack.receipt())) {
             matchIndex = Math.max(matchIndex, ack.index());

@@ -105,6 +105,18 @@ public final class Raft {
         }
     }
 
+    /** A hint that a peer lives, though a batch of its own is taking long to arrive. It calls for a turn. */
+    public void arriving(int replica) {
+        member.readClock();
+        if (election.role() instanceof Following following && following.leader() == replica) {
+            following.hearBytes();
+        } else if (election.role() instanceof Leadership leadership
+                && replica != member.self
+                && replica < member.replicas()) {
+            leadership.follower(replica).hearBytes();
+        }
+    }
+
     /** Runs timers, sends what is due and starts a write. Returns the microseconds until it next needs a turn. */
     public long turn() {
         owner.check();

@@ -28,6 +28,12 @@ final class Timing {
     /** Between one follower in line and the next, so that they seldom split the vote. */
     static final long STAGGER_MICROS = 15_000;
 
+    /** What a peer is given beyond the usual while a batch of its own arrives slowly. A full link may resend after 200 ms. */
+    static final long ARRIVAL_MICROS = 250_000;
+
+    /** How long after a peer's last message of consensus its bytes stand in for one. It may have changed its role since. */
+    static final long LONGEST_ARRIVAL_MICROS = 120_000_000;
+
     /** What a campaign is given before it is tried again. It doubles with each one that yields no leader. */
     static final long CAMPAIGN_MICROS = 100_000;
 
