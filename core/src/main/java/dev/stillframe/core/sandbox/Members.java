@@ -17,6 +17,10 @@ final class Members {
     private static final Set<String> UNIVERSAL =
             Set.of("equals(Ljava/lang/Object;)Z", "hashCode()I", "toString()Ljava/lang/String;");
 
+    /** What a compiler names for a value that is one of two collections. They have the members of their interfaces. */
+    private static final Set<String> SKELETONS = Set.of(
+            "java/util/AbstractCollection", "java/util/AbstractList", "java/util/AbstractSet", "java/util/AbstractMap");
+
     private static final Treatment UNLISTED = new Treatment.Refused("see docs/determinism.md for what is");
     private static final Treatment MISSING = new Treatment.Refused("its class is not in the jar; bundle it");
     private static final Treatment IDENTITY =
@@ -68,15 +72,24 @@ final class Members {
         }
         boolean listed = own || AllowList.RULES.admits(start);
         // Any of the JDK's exceptions may be caught, and then has the members of those that are listed.
-        boolean inherits =
-                !name.startsWith("<") && (listed || classes.ancestry(start).contains("java/lang/Throwable"));
+        boolean inherits = !name.startsWith("<")
+                && (listed
+                        || SKELETONS.contains(start)
+                        || classes.ancestry(start).contains("java/lang/Throwable"));
+        boolean pastVector = false;
         for (String type : inherits ? classes.ancestry(start) : List.of(start)) {
+            // A stack has the members of any list, though the class between them is refused.
+            if (start.equals("java/util/Stack") && type.equals("java/util/Vector")) {
+                pastVector = true;
+                continue;
+            }
             if (declares(type, name, descriptor)) {
                 return Treatment.UNCHANGED;
             }
             Treatment treatment = AllowList.RULES.find(type, name, descriptor, () -> covers(type, name, descriptor));
             if (treatment != null) {
                 usesNewer |= !listed
+                        || pastVector
                         || (own && treatment instanceof Treatment.Replaced)
                         || NewerClasses.include(type, name, descriptor);
                 return treatment;

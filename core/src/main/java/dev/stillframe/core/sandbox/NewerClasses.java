@@ -16,7 +16,22 @@ final class NewerClasses {
 
     private static final List<String> MEMBERS = List.of(
             "java/time/format/DateTimeFormatter.parse(",
+            "java/lang/String.indent(",
+            "java/util/Arrays.deepEquals(",
             "java/util/Arrays.deepToString(",
+            "java/util/Deque.removeFirstOccurrence(",
+            "java/util/Deque.removeLastOccurrence(",
+            "java/util/HexFormat.fromHexDigits",
+            "java/util/Objects.deepEquals(",
+            "java/util/Stack.elementAt(",
+            "java/util/Stack.firstElement(",
+            "java/util/Stack.lastElement(",
+            "java/util/Stack.search(",
+            "java/util/StringJoiner.merge(",
+            "java/util/regex/Pattern.asMatchPredicate(",
+            "java/util/regex/Pattern.asPredicate(",
+            "java/util/regex/Pattern.splitAsStream(",
+            "java/util/regex/Matcher.append",
             "java/util/regex/Matcher.replaceAll(Ljava/util/function/",
             "java/util/regex/Matcher.replaceFirst(Ljava/util/function/");
 

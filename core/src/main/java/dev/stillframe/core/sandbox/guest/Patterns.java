@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.Resource;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Regular expressions that pay for each character they look at, so that backtracking is counted. */
 public final class Patterns {
@@ -57,6 +59,40 @@ public final class Patterns {
 
     public static String[] split(Pattern pattern, CharSequence input, int limit) {
         return pattern.split(counted(pattern, input), limit);
+    }
+
+    public static Stream<String> splitAsStream(Pattern pattern, CharSequence input) {
+        return Streams.counted(pattern.splitAsStream(counted(pattern, input)));
+    }
+
+    public static Predicate<String> asPredicate(Pattern pattern) {
+        return madeOf(pattern, input -> matcher(pattern, input).find());
+    }
+
+    public static Predicate<String> asMatchPredicate(Pattern pattern) {
+        return madeOf(pattern, input -> matcher(pattern, input).matches());
+    }
+
+    /** Lets the predicate be a constant. */
+    private static Predicate<String> madeOf(Pattern pattern, Predicate<String> predicate) {
+        Meter.composed(predicate, requireNonNull(pattern));
+        return predicate;
+    }
+
+    /** The groups that it copies are also paid for as they are read. */
+    public static Matcher appendReplacement(Matcher matcher, StringBuilder builder, String replacement) {
+        int before = builder.length();
+        Costs.copy(replacement);
+        matcher.appendReplacement(builder, replacement);
+        Costs.chars(builder.length() - before);
+        return matcher;
+    }
+
+    public static StringBuilder appendTail(Matcher matcher, StringBuilder builder) {
+        int before = builder.length();
+        matcher.appendTail(builder);
+        Costs.chars(builder.length() - before);
+        return builder;
     }
 
     public static String replaceAll(String input, String regex, String replacement) {

@@ -50,6 +50,21 @@ public final class Strings {
         return joiner;
     }
 
+    public static StringJoiner merge(StringJoiner joiner, StringJoiner other) {
+        int before = joiner.length();
+        Costs.chars(other.length());
+        joiner.merge(other);
+        Meter.current().loop(4, 8);
+        Costs.chars(joiner.length() - before);
+        return joiner;
+    }
+
+    public static String indent(String text, int spaces) {
+        Costs.split(text);
+        Costs.chars(text.lines().count() * Math.max(0, spaces));
+        return text.indent(spaces);
+    }
+
     public static String replace(String text, CharSequence target, CharSequence replacement) {
         String sought = target.toString();
         Costs.search(text, sought);
