@@ -39,6 +39,12 @@ public final class Allowance {
         return new Allowance(steps(), bytes(), builtBytes -> builtBytes <= most && room.getAsBoolean());
     }
 
+    /** Only for a run that no replica of release 0.2.0 must reproduce. See {@link Balance#hidesIdentity}. */
+    public Allowance hidingIdentity(boolean hides) {
+        balance.hidesIdentity = hides;
+        return this;
+    }
+
     /** About the heap that the codecs have built for the run. It is no part of {@link #bytes}. */
     public long builtBytes() {
         return balance.built.bytes();

@@ -13,6 +13,9 @@ public final class Balance {
     public long bytes;
     public @Nullable Resource exceeded;
 
+    /** Whether {@code ==} hides identity in an overload of {@code equals} too, which it does not in release 0.2.0. */
+    public boolean hidesIdentity;
+
     /** What the codecs have built for it. */
     public final HeapAccount built;
 

@@ -61,11 +61,30 @@ final class JdkCalls {
                 when members.of(field.owner, field.name, field.desc) instanceof Treatment.Replaced replaced ->
                     field.owner = GUEST + replaced.guestClass();
                 case JumpInsnNode jump
-                when jump.getOpcode() == Opcodes.IF_ACMPEQ || jump.getOpcode() == Opcodes.IF_ACMPNE ->
-                    calls.compare(jump);
+                when comparesReferences(jump) && !calls.isShortcutOfEquals(jump) -> calls.compare(jump, "same");
                 default -> {}
             }
         }
+    }
+
+    /**
+     * Takes up the {@code ==} that {@link #rewrite} has left in a method that only has the name {@code equals}. It follows
+     * {@link Metering}, so that the method has the price that it has in release 0.2.0.
+     */
+    static void rewriteOverloadOfEquals(MethodNode method) {
+        boolean overrides = (method.access & Opcodes.ACC_STATIC) == 0 && method.desc.equals("(Ljava/lang/Object;)Z");
+        if (method.name.equals("equals") && !overrides) {
+            var calls = new JdkCalls(method);
+            for (AbstractInsnNode instruction : method.instructions.toArray()) {
+                if (instruction instanceof JumpInsnNode jump && comparesReferences(jump)) {
+                    calls.compare(jump, "sameInEquals");
+                }
+            }
+        }
+    }
+
+    private static boolean comparesReferences(JumpInsnNode jump) {
+        return jump.getOpcode() == Opcodes.IF_ACMPEQ || jump.getOpcode() == Opcodes.IF_ACMPNE;
     }
 
     private void treat(MethodInsnNode call, Treatment treatment) {
@@ -96,12 +115,10 @@ final class JdkCalls {
         concat.desc = Type.getMethodDescriptor(STRING, parts);
     }
 
-    private void compare(JumpInsnNode jump) {
-        if (!isShortcutOfEquals(jump)) {
-            method.instructions.insertBefore(
-                    jump, code(callGuest("Values", "same", "(Ljava/lang/Object;Ljava/lang/Object;)Z")));
-            jump.setOpcode(jump.getOpcode() == Opcodes.IF_ACMPEQ ? Opcodes.IFNE : Opcodes.IFEQ);
-        }
+    private void compare(JumpInsnNode jump, String test) {
+        method.instructions.insertBefore(
+                jump, code(callGuest("Values", test, "(Ljava/lang/Object;Ljava/lang/Object;)Z")));
+        jump.setOpcode(jump.getOpcode() == Opcodes.IF_ACMPEQ ? Opcodes.IFNE : Opcodes.IFEQ);
     }
 
     /** {@code this == other} in {@code equals} must not call {@code equals}. */

@@ -47,6 +47,12 @@ public final class Meter {
     /** Frames left. Service code puts its caller's value back as it returns. */
     public int frames = Integer.MAX_VALUE;
 
+    /** See {@link Balance#hidesIdentity}. */
+    public boolean hidesIdentity;
+
+    /** Set while an overload of {@code equals} compares two values for its {@code ==}. */
+    public boolean comparing;
+
     // Between runs nothing is limited, so that tests and tools can print and compare an application's values.
     private long steps = Long.MAX_VALUE;
     private long bytes = Long.MAX_VALUE;
@@ -83,6 +89,7 @@ public final class Meter {
         int outerSkips = skips;
         boolean outerHalted = halted;
         boolean outerRunning = running;
+        boolean outerHidesIdentity = hidesIdentity;
         Resource outerExceeded = exceeded;
         HeapAccount outerAccount = HeapAccount.enter(balance.built);
         steps = Math.max(0, balance.steps);
@@ -91,6 +98,7 @@ public final class Meter {
         skips = 0;
         halted = false;
         running = true;
+        hidesIdentity = balance.hidesIdentity;
         exceeded = null;
         try {
             Object result = entry.invoke(cx, argument, outcome);
@@ -113,6 +121,7 @@ public final class Meter {
             skips = outerSkips;
             halted = outerHalted;
             running = outerRunning;
+            hidesIdentity = outerHidesIdentity;
             exceeded = outerExceeded;
             HeapAccount.enter(outerAccount);
         }

@@ -45,6 +45,7 @@ final class Rewriter {
                     boolean calledByJdk =
                             MethodReferences.isLambda(method) || (functional && !method.name.startsWith("<"));
                     Metering.instrument(method, calledByJdk, classes, halting);
+                    JdkCalls.rewriteOverloadOfEquals(method);
                 }
             }
             Records.rewrite(type);

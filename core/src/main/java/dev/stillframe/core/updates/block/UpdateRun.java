@@ -87,7 +87,8 @@ final class UpdateRun extends Run implements Update {
         this.transaction = transaction;
         transaction.keyedBy(task.shardKeyHash());
         this.kept = new KeptFields(task, transaction, regime.version() >= Version.THIRD);
-        this.readBack = new ReadBack(shard.program(), Budget.of(limits).allowance());
+        this.readBack = new ReadBack(
+                shard.program(), Budget.of(limits).allowance().hidingIdentity(regime.version() >= Version.THIRD));
         this.answers = answers;
         this.time = time;
         this.topology = settings.topology();
@@ -103,7 +104,10 @@ final class UpdateRun extends Run implements Update {
     }
 
     Execution run() {
-        Allowance allowance = Budget.of(limits).allowance().withHeap(mostBuiltBytes);
+        Allowance allowance = Budget.of(limits)
+                .allowance()
+                .withHeap(mostBuiltBytes)
+                .hidingIdentity(regime.version() >= Version.THIRD);
         Result result = null;
         try {
             Object value = method.run(this, task.invocation().argument(), task.outcome(), allowance);
