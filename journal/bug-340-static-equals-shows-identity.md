@@ -1,0 +1,37 @@
+# Bug 340: `==` compared identities in a static method named `equals`
+
+The tester of the clients (a model) gave the lead, and the developer who fixed it (a model) showed it.
+
+## How it showed
+
+With `static boolean equals(Object a, Object b) { return a == b; }`, one read with one argument answered `true` when a read
+called it, and `false` when an update or a client did. It also found 100 equal to itself, but not 1,000.
+
+## Cause
+
+`JdkCalls` leaves `this == other` alone in `equals`, which would otherwise call itself. It knew that case by the method's name
+and by local 0, which in a static method is the first parameter. Overloads such as `equals(Money other)` matched too.
+
+## Fix
+
+In such a method `==` is `Values.sameInEquals`, which compares values. A record's own `equals` may be built on the overload, so
+inside that comparison a further one compares only strings, numbers and other plain values, and the rest by identity. The call is
+added after metering, so the method's fixed price is that of 0.2.0. Reads have the new rule at once, and updates from cluster
+version 3.
+
+Identity still shows in such a method in static initializers, and in a record's constructor or accessor while the platform
+converts an argument, since those do not know the cluster version.
+
+## Test
+
+`OverloadOfEqualsTest`, six of whose cases were seen to fail without the fix. Its price was taken without the fix.
+
+## Scripts
+
+`static-equals-shows-identity` failed before the fix. It passes, and so does `static-equals-splits-versions`, which has a replica
+of 0.2.0. Both also pass with `CONTROL=1`.
+
+## Cost
+
+A helper such as `a == b || a.equals(b)` compares unequal values twice, and pays for both. An old proof of an answer that
+depended on identity there no longer verifies, nor does one that the second comparison takes over its budget.
