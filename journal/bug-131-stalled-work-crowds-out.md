@@ -4,7 +4,7 @@ Suspected from the code, and shown by a developer (a model).
 
 ## How it showed
 
-In a full group, 765 jobs waited, mostly inboxes whose next message needed room. None of ten deletes was served: they got
+150 shards sent 150 others more rows than the group had room for. None of ten deletes was served: they got
 `outcome_unknown` after 5 s.
 
 ## Cause

@@ -25,7 +25,7 @@ fail without the fix. `aBurstThatIsSoonWorkedOffIsServedWhole` holds the other s
 ## Scripts
 
 `update-burst-outlasts-cause` passes: the excess was refused after 0.3 s, and it was over after 1.2 s. It also passes with
-`CONTROL=1`, and so does `update-backlog-outlasts-cause`.
+`CONTROL=1`. `update-backlog-outlasts-cause` passes.
 
 ## Cost
 
