@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -101,7 +102,11 @@ class StuckReadsTest {
             cluster.succeed(0, "read/shop/lower", "1");
 
             var messages = new ArrayList<String>();
-            for (int size = 32_000; size < 32_012; size++) {
+            // A call counts as stuck by its processor time, so a busy machine takes more calls to get there.
+            Predicate<String> refused = message -> message.contains("3 other calls of shop.lower are stuck");
+            for (int size = 32_000;
+                    size < 32_012 || (size < 32_200 && messages.stream().noneMatch(refused));
+                    size++) {
                 messages.add(cluster.call(0, "read/shop/lower", "" + size, "Stillframe-Deadline-Ms", "500")
                         .message());
                 assertThat(cluster.admin()
@@ -113,7 +118,7 @@ class StuckReadsTest {
                         .isLessThanOrEqualTo(3);
             }
 
-            assertThat(messages).anyMatch(message -> message.contains("3 other calls of shop.lower are stuck"));
+            assertThat(messages).anyMatch(refused);
             cluster.succeed(0, "read/cell-0/walk", "{\"keys\": [\"a\"]}");
             assertThat(log(cluster)).doesNotContain("gave up on the thread");
         }
