@@ -33,7 +33,7 @@ public sealed interface Context permits Read, Update {
     /** Makes a call and waits for it. */
     <A, R> R call(ReadMethod<A, R> method, A argument);
 
-    /** The time of a read's frame, or of an update's block, by a majority of its group's wall clocks. */
+    /** The time of a read's frame, or one between an update's arrival and commit, by a majority of its group's wall clocks. */
     Instant now();
 
     Caller caller();

@@ -8,7 +8,7 @@ public non-sealed interface Update extends Context {
 
     <K, V> void delete(Table<K, V> table, K key);
 
-    /** Sends a message, which is handled exactly once, and in order for each pair of services. */
+    /** Sends a message, which is handled exactly once, and in order for each pair of shards. */
     <A> void send(UpdateAction<A> handler, A argument);
 
     /** Sends a message, and later runs {@code callback} with {@code context} and the handler's outcome. */
