@@ -3,8 +3,10 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.updates.submit.Command;
@@ -46,7 +48,7 @@ class DroppedServiceTest {
     private static final byte[] SECOND =
             TestJars.compile(SOURCE.replace("/*2", "").replace("2*/", ""));
 
-    private final Stage stage = new Stage(FIRST, 2);
+    private Stage stage = new Stage(FIRST, 2);
 
     @Test
     void itsTimersAndFailedMessagesGoWithIt() {
@@ -110,6 +112,37 @@ class DroppedServiceTest {
         assertThat(stage.await(stage.startDrop("points")).code()).isEqualTo("ok");
 
         assertItReturnsEmpty();
+    }
+
+    @Test
+    void aGroupThatNeverKnewTheServiceDropsItsTimersToo() {
+        var old = new Topology(0, Version.FIRST, 2, 3, 3, new Topology(2, 3).seats());
+        stage = new Stage(FIRST, old, Limits.DEFAULTS, 256 << 20, 1);
+        stage.cluster.foundGroupsFrom(stage.cluster.awaitLeader(0));
+        stage.cluster.deploy(SECOND, 1);
+        stage.update(0, "orders.plan", 3).result();
+        stage.cluster.deploy(FIRST, 1);
+        stage.cluster.begin(NextEpoch.addGroups(old, 1)).forEach(Machine::start);
+        stage.cluster.machines().forEach(machine -> machine.hear(stage.cluster.topology()));
+        stage.cluster.awaitReady();
+        stage.cluster.begin(NextEpoch.upgrade(stage.cluster.topology()));
+        stage.cluster.machines().forEach(machine -> machine.hear(stage.cluster.topology()));
+        stage.runFor(1_000);
+        stage.administer(0, 0, new Command.MoveShard("orders", 2)).body();
+        stage.runFor(15_000);
+
+        assertThat(stage.await(stage.startDrop("points")).code()).isEqualTo("ok");
+
+        assertItReturnsEmpty();
+    }
+
+    @Test
+    void nothingIsDroppedBeforeTheClusterIsUpgraded() {
+        var old = new Topology(0, Version.FIRST, 2, 3, 3, new Topology(2, 3).seats());
+        stage = new Stage(FIRST, old, Limits.DEFAULTS, 256 << 20, 1);
+        leaveTimers(1);
+
+        assertThat(stage.await(stage.startDrop("points")).message()).contains("stillframe upgrade");
     }
 
     @Test

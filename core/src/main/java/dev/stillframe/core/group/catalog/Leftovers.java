@@ -6,6 +6,8 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record Leftovers(List<Table> tables, List<Service> services) {
     private static final Leftovers NONE = new Leftovers(List.of(), List.of());
 
-    /** @param dropped whether the deletion of its rows has begun */
+    /** @param dropped whether the deletion of its rows may have begun, in this group or another */
     public record Table(String service, String name, long prefix, boolean dropped) {
         public boolean hasRows(Rows state) {
             return !StateKeys.ofTable(state, prefix, 1).isEmpty();
@@ -125,7 +127,11 @@ public record Leftovers(List<Table> tables, List<Service> services) {
 
     /** Whether it has a service of this name, or a table that is named {@code service.table}. */
     public boolean has(String name) {
-        return isService(name) || tables.stream().anyMatch(table -> picks(name, table));
+        return isService(name) || !tablesNamed(name).isEmpty();
+    }
+
+    public static Failure noneNamed(String name) {
+        return new Failure(Code.NOT_FOUND, "no removed table or service named " + name + " is kept");
     }
 
     /** Marks a table as dropped, or a service and all its tables. */
@@ -141,6 +147,17 @@ public record Leftovers(List<Table> tables, List<Service> services) {
                                 ? new Service(name, service.shards(), service.firstGroup(), true)
                                 : service)
                         .toList());
+    }
+
+    /** With those of another group's removed services that it has never known. */
+    public Leftovers knowing(List<Service> others) {
+        Stream<Service> unknown = others.stream().filter(other -> !isService(other.name()));
+        return new Leftovers(tables, Stream.concat(services.stream(), unknown).toList());
+    }
+
+    /** The tables that a drop of this name deletes. */
+    public List<Table> tablesNamed(String name) {
+        return tables.stream().filter(table -> picks(name, table)).toList();
     }
 
     public Leftovers without(Table emptied) {

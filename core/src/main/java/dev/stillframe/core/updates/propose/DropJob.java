@@ -7,12 +7,14 @@ import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.Item;
 import org.jspecify.annotations.Nullable;
 
 /** One group's part in dropping a removed table or service. It deletes a few rows in each block, so updates go on. */
 final class DropJob implements Job {
     private static final int ROWS_PER_BLOCK = 1000;
+    private static final Failure LAPSED = new Failure(Code.UNAVAILABLE, "the group has stopped waiting for this drop");
 
     private final Leading leading;
     private final Ticket ticket;
@@ -26,28 +28,42 @@ final class DropJob implements Job {
         this.name = name;
     }
 
+    /** Marks what is to be dropped. No group deletes anything until all have, so that no part of it can return. */
+    static Answer condemn(Cut cut, String name, Leftovers elsewhere) throws Refusal {
+        if (!isReserved(cut, name)) {
+            throw new Refusal(LAPSED);
+        }
+        cut.add(new Item.Leave(
+                Leftovers.of(cut.run().state()).knowing(elsewhere.services()).drop(name)));
+        return new Answer(new byte[0]);
+    }
+
+    /** A deployment may have brought the name back since the first round. */
+    private static boolean isReserved(Cut cut, String name) {
+        return Reservation.heldBy(cut.run().state(), Reservation.holderOfDrop(name)) != null;
+    }
+
     @Override
     public boolean attempt(Cut cut) {
         Rows state = cut.run().state();
         if (!begun) {
-            if (cut.run().regime().version() >= Version.THIRD
-                    && Reservation.heldBy(state, Reservation.holderOfDrop(name)) == null) {
-                // A deployment may have brought the name back since the first round.
-                cut.refuse(ticket, new Failure(Code.UNAVAILABLE, "the group has stopped waiting for this drop"));
+            if (cut.run().regime().version() < Version.THIRD) {
+                // A node of 0.2.0 asks in one round, and the groups that its like lead have begun.
+                if (!Leftovers.of(state).has(name) && !leading.replies().mayHaveRun(ticket)) {
+                    cut.refuse(ticket, Leftovers.noneNamed(name));
+                    return true;
+                }
+                cut.add(new Item.Leave(Leftovers.of(state).drop(name)));
+            } else if (!isReserved(cut, name)) {
+                cut.refuse(ticket, LAPSED);
                 return true;
             }
-            if (!Leftovers.of(state).has(name) && !leading.replies().mayHaveRun(ticket)) {
-                cut.refuse(
-                        ticket, new Failure(Code.NOT_FOUND, "no removed table or service named " + name + " is kept"));
-                return true;
-            }
-            cut.add(new Item.Leave(Leftovers.of(state).drop(name)));
             begun = true;
             cut.whenDiscarded(() -> begun = false);
         }
         cut.want();
         Leftovers leftovers = Leftovers.of(state);
-        Leftovers.Table table = leftovers.tables().stream()
+        Leftovers.Table table = leftovers.tablesNamed(name).stream()
                 .filter(Leftovers.Table::dropped)
                 .findFirst()
                 .orElse(null);

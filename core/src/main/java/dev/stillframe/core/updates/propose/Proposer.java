@@ -207,6 +207,7 @@ public final class Proposer {
         return switch (command) {
             case Command.Call _,
                     Command.Recall _,
+                    Command.Condemn _,
                     Command.Drop _,
                     Command.MoveShard _,
                     Command.RetireGroup _,
@@ -246,6 +247,8 @@ public final class Proposer {
                         ticket, cut -> DeployJob.abandon(cut, abandon.release(), abandon.refused(), node.limits()));
             case Command.Withdraw withdraw ->
                 new RequestJob(ticket, cut -> DeployJob.withdraw(cut, withdraw.release()));
+            case Command.Condemn condemn ->
+                new RequestJob(ticket, cut -> DropJob.condemn(cut, condemn.name(), condemn.named()));
             case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
             case Command.Messages messages -> mail.jobFor(ticket, messages.triage());
             case Command.MoveShard move ->

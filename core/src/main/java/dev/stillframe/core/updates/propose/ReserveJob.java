@@ -1,14 +1,12 @@
 package dev.stillframe.core.updates.propose;
 
-import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.catalog.Deployment;
-import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.catalog.Holdings;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Refusal;
 import java.util.List;
 
-/** The first round of a drop. It answers with the group's releases, which must be the same in all. */
+/** The first round of a drop. It answers with a {@link Holdings}. */
 record ReserveJob(Ticket ticket, String holder, TurnWait turn) implements Job {
     @Override
     public boolean attempt(Cut cut) {
@@ -17,11 +15,7 @@ record ReserveJob(Ticket ticket, String holder, TurnWait turn) implements Job {
                 return false;
             }
             new Reservation(holder, cut.stamp() + Reservation.LEASE_MICROS, false, List.of()).store(cut.writes());
-            List<Release> releases =
-                    Deployment.of(cut.run().state().get(Deployment.key())).releases();
-            cut.reply(
-                    ticket,
-                    new Answer(new Encoder().list(releases, Release::write).toBytes()));
+            cut.reply(ticket, new Answer(Holdings.of(cut.run().state()).toBytes()));
         } catch (Refusal e) {
             cut.refuse(ticket, e.failure());
         }

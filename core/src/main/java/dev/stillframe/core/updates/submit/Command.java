@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.runtime.call.Request;
@@ -59,7 +60,10 @@ public sealed interface Command {
     /** Ends it. */
     record Unreserve(String holder) implements Command {}
 
-    /** Deletes what is left of a removed table or service. */
+    /** Marks a removed table or service as dropped. {@code named} has it if it is a service. From cluster version 3 on. */
+    record Condemn(String name, Leftovers named) implements Command {}
+
+    /** Deletes what is left of it, once every group has marked it. */
     record Drop(String name) implements Command {}
 
     /** An operator's request about waiting and failed messages. */
@@ -97,7 +101,7 @@ public sealed interface Command {
     record ReshardService(String service, int shards) implements Command {}
 
     static Command read(Decoder in) {
-        return switch (in.below(21)) {
+        return switch (in.below(22)) {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
             case 1 -> new Barrier();
             case 2 -> new Install(Release.read(in), in.bytes());
@@ -112,6 +116,7 @@ public sealed interface Command {
             case 14 -> new Equip(in.list(_ -> new Entry(in.bytes(), in.bytes())), in.bool());
             case 19 -> new Abandon(Release.read(in), in.bool());
             case 18 -> new Reserve(in.string());
+            case 21 -> new Condemn(in.string(), Leftovers.read(in));
             case 17 -> new Renew(in.string());
             case 16 -> new Unreserve(in.string());
             case 15 -> new Recall(Request.parse(in), in.optionalString());
@@ -167,6 +172,7 @@ public sealed interface Command {
             case DescribeShards survey -> out.u8(8).string(survey.service());
             case ReshardService reshard ->
                 out.u8(9).string(reshard.service()).varint(reshard.shards()).varint(0);
+            case Condemn condemn -> condemn.named().write(out.u8(21).string(condemn.name()));
             case Drop drop -> out.u8(4).string(drop.name());
         }
     }
@@ -187,6 +193,7 @@ public sealed interface Command {
                     Unreserve _,
                     Withdraw _,
                     Abandon _,
+                    Condemn _,
                     Drop _,
                     Messages _,
                     MoveShard _,

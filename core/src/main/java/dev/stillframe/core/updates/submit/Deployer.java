@@ -6,7 +6,9 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Holdings;
 import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.state.Rows;
@@ -18,7 +20,6 @@ import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Tokens;
 import dev.stillframe.core.runtime.node.Node;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,11 +175,12 @@ public final class Deployer {
 
     /** Deletes what deployments have left of a table or a service, in whichever groups have some. */
     public void drop(String name, Consumer<Response> done) {
-        inEveryGroup(
-                node.topology().version() < Version.THIRD
-                        ? (groups, then) -> drop(groups, name, then)
-                        : (groups, then) -> reserveAndDrop(groups, name, then),
-                ending(done));
+        if (node.topology().version() < Version.THIRD) {
+            done.accept(new Failure(
+                    Code.BAD_REQUEST, "a drop that is interrupted could leave a part: first run `stillframe upgrade`"));
+            return;
+        }
+        inEveryGroup((groups, then) -> reserveAndDrop(groups, name, then), ending(done));
     }
 
     /** What is removed in one group must be so in all, and stay so until all have deleted it. */
@@ -188,14 +191,22 @@ public final class Deployer {
             List<Failure> failures = failuresAmong(replies);
             if (!failures.isEmpty()) {
                 end.accept(new Failure(Code.UNAVAILABLE, failures.getFirst().message()));
-            } else if (replies.values().stream()
-                            .map(reply -> ByteBuffer.wrap(((Answer) reply).json()))
-                            .distinct()
-                            .count()
-                    > 1) {
+                return;
+            }
+            List<Holdings> held = replies.values().stream()
+                    .map(reply -> Holdings.parse(((Answer) reply).json()))
+                    .toList();
+            if (held.stream().map(Holdings::releases).distinct().count() > 1) {
                 end.accept(new Failure(Code.BAD_REQUEST, "the groups run different versions: deploy again first"));
+            } else if (held.stream().noneMatch(each -> each.leftovers().has(name))) {
+                end.accept(Leftovers.noneNamed(name));
             } else {
-                drop(groups, name, end);
+                Leftovers.Service service = held.stream()
+                        .flatMap(each -> each.leftovers().services().stream())
+                        .filter(each -> each.name().equals(name))
+                        .findFirst()
+                        .orElse(null);
+                dropInTurn(groups, name, service, end);
             }
         });
     }
@@ -204,15 +215,22 @@ public final class Deployer {
         tell(groups, new Command.Unreserve(holder), 0, WITHDRAWAL_MICROS, (_, _) -> done.accept(outcome));
     }
 
-    private void drop(List<Integer> groups, String name, Consumer<Response> done) {
-        tell(groups, new Command.Drop(name), 0, (failures, _) -> {
-            if (failures.stream().anyMatch(failure -> failure.code() != Code.NOT_FOUND)) {
-                done.accept(new Failure(
-                        Code.OUTCOME_UNKNOWN, "not every group has finished with " + name + ", so drop it again"));
-            } else if (failures.size() == groups.size()) {
-                done.accept(failures.getFirst());
+    /** A group may never have known the service, and still have been given timers for it. */
+    private void dropInTurn(
+            List<Integer> groups, String name, Leftovers.@Nullable Service service, Consumer<Response> done) {
+        var unfinished =
+                new Failure(Code.OUTCOME_UNKNOWN, "not every group has finished with " + name + ", so drop it again");
+        var finished = new Answer(Json.object(out -> out.writeStringField("result", name)));
+        var named = new Leftovers(List.of(), Stream.ofNullable(service).toList());
+        tell(groups, new Command.Condemn(name, named), 0, (unmarked, _) -> {
+            if (unmarked.isEmpty()) {
+                tell(
+                        groups,
+                        new Command.Drop(name),
+                        0,
+                        (failures, _) -> done.accept(failures.isEmpty() ? finished : unfinished));
             } else {
-                done.accept(new Answer(Json.object(out -> out.writeStringField("result", name))));
+                done.accept(unfinished);
             }
         });
     }
