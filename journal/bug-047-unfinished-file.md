@@ -33,3 +33,13 @@ set-up, since the cluster has now agreed on the first change and refuses the sec
 ## Cost
 
 None.
+
+## A file that 0.2.0 left unfinished
+
+`old-unfinished-file-admits-group` upgraded the nodes while 0.2.0's `group add` waited, and they admitted the group that had never run. Such
+a file names no earlier epoch, so a node now takes it to be the file's without the new groups (`Changes.begunFrom`).
+`HeldBackEpochTest.norDoesAStartBesideTheFileOfTheLastReleaseWhichNamesNoEarlierEpoch` was seen to fail before. The script passes, also with
+`CONTROL=1`.
+
+An empty disk still takes the epoch of 0.2.0's other unfinished commands, and of an unfinished `upgrade`. Those were not run. By the code,
+`upgrade` checks its one condition before it writes the file, and then announces at once, so such a start only does what the command does.

@@ -39,3 +39,9 @@ Suspected after that fix, and shown by `late-drop-reports-success`: a drop's nod
 drop then reported success with one group's rows left. The second round now needs its reservation, and the drop is otherwise
 `outcome_unknown`. `InterruptedCommandsTest.aDropThatADeploymentHasOvertakenNeitherPassesForDoneNorDeletesLaterRows` was seen to fail
 before. The script passes, also with `CONTROL=1`, and so does `drop-races-deploy`.
+
+## A refused `group remove`
+
+`refused-group-remove-marks-others` showed that the removal of a group that was down, refused for another silent group, left a third marked
+as being removed, so that it took no shard. The command now asks about every silent group before it marks any. `RefusedRemovalTest` was
+seen to fail before. The script passes, also with `CONTROL=1`. A command that is interrupted leaves its marks until it is run again.

@@ -27,3 +27,9 @@ It has none. `leader-dies-over-budget` passes.
 ## Cost
 
 A call that really ends nodes now ends two before it is refused.
+
+## Two deaths
+
+`two-deaths-fail-message` kills two leaders in turn while each runs the same long handler, and its callback hears `over_budget`. With
+`CONTROL=1` it kills one, and the message runs. This is not fixed. The survivors see the same as when a handler has ended both nodes.
+If the message waited instead, such a handler would end every leader that has restarted and forgotten it, without end. That was not built.
