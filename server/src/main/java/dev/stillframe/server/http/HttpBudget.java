@@ -64,26 +64,30 @@ public final class HttpBudget {
     }
 
     /**
-     * Whether to read a body of this length. To gather a large one only to refuse it makes garbage faster than a small
+     * Whether to read, or to run, a body of this length. To gather a large one only to refuse it makes garbage faster than a small
      * heap is collected. Only bodies that have arrived count against it, so a stalled upload keeps out nobody.
      */
-    boolean mayTake(long declaredBytes) {
-        return declaredBytes <= SMALL_BODY_BYTES || runningLargeBytes.get() < roomBytes / 4;
+    boolean mayTake(long bodyBytes) {
+        return !isLarge(bodyBytes) || runningLargeBytes.get() < roomBytes / 4;
+    }
+
+    static boolean isLarge(long bytes) {
+        return bytes > SMALL_BODY_BYTES;
     }
 
     /** Whether it could be held even with nothing beside it. */
     boolean hasRoomFor(Reply reply) {
-        return reply.body().length <= SMALL_BODY_BYTES || HeapBytes.of(reply.body().length) + STEP_BYTES <= roomBytes;
+        return !isLarge(reply.body().length) || HeapBytes.of(reply.body().length) + STEP_BYTES <= roomBytes;
     }
 
     void began(int bodyBytes) {
-        if (bodyBytes > SMALL_BODY_BYTES) {
+        if (isLarge(bodyBytes)) {
             runningLargeBytes.addAndGet(HeapBytes.of(bodyBytes));
         }
     }
 
     void ended(int bodyBytes) {
-        if (bodyBytes > SMALL_BODY_BYTES) {
+        if (isLarge(bodyBytes)) {
             runningLargeBytes.addAndGet(-HeapBytes.of(bodyBytes));
         }
     }

@@ -56,6 +56,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean moveQueued;
     private long heldBytes;
     private long sentOfReply;
+    private long runningBytes;
     private int running;
     private int unsentReplies;
     private int quietSeconds;
@@ -75,6 +76,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     long heldBytes() {
         return heldBytes;
+    }
+
+    /** What to shed it would free, if that is much. A call that is running keeps its body whatever happens here. */
+    long sheddableBytes() {
+        return HttpBudget.isLarge(heldBytes - runningBytes) ? heldBytes - runningBytes : 0;
     }
 
     int quietSeconds() {
@@ -140,7 +146,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void receive(Exchange exchange, HttpContent content) {
         if (exchange.reply() == null) {
             long before = exchange.heldBytes();
+            boolean small = !HttpBudget.isLarge(exchange.bodyBytes());
             exchange.append(content.content());
+            // A body in chunks has declared no length.
+            if (small && !server.budget().mayTake(exchange.bodyBytes())) {
+                exchange.finish(NO_ROOM);
+            }
             changed(exchange, before);
         }
         if (content instanceof LastHttpContent && !closed) {
@@ -158,10 +169,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             Exchange exchange = waiting.remove();
             long before = exchange.heldBytes();
             int bodyBytes = exchange.bodyBytes();
+            // Any number may have been let in while none was running.
+            if (!server.budget().mayTake(bodyBytes)) {
+                exchange.finish(NO_ROOM);
+                changed(exchange, before);
+                continue;
+            }
             running++;
+            runningBytes += before;
             server.budget().began(bodyBytes);
             exchange.run(reply -> {
                 running--;
+                runningBytes -= before;
                 server.budget().ended(bodyBytes);
                 if (exchange.reply() == null) {
                     // To shed this one would close the connection, with no word to any of its requests.
@@ -311,7 +330,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Frees memory, with an explanation if that is possible. */
     void shed() {
         Exchange exchange = reading;
-        if (exchange == null || exchange.reply() != null || exchange.heldBytes() < heldBytes / 2) {
+        if (exchange == null
+                || exchange.reply() != null
+                || exchange.heldBytes() < (sheddableBytes() > 0 ? sheddableBytes() : heldBytes) / 2) {
             close();
             return;
         }

@@ -226,7 +226,10 @@ public final class HttpServer {
         shedding = true;
         while (share.mustShed()) {
             shedCount.incrementAndGet();
-            Collections.max(connections, Comparator.comparingLong(HttpConnection::heldBytes))
+            Collections.max(
+                            connections,
+                            Comparator.comparingLong(HttpConnection::sheddableBytes)
+                                    .thenComparingLong(HttpConnection::heldBytes))
                     .shed();
         }
         shedding = false;

@@ -264,6 +264,43 @@ class HttpServerTest {
     }
 
     @Test
+    void soIsOneInChunksAndOneThatWasLetInBeforeTheyRan() {
+        String large = post("/hold", "x".repeat(300_000));
+        var early = new Client().send(large.substring(0, 100_000));
+        until(() -> gauge("http_buffered_bytes") > 90_000);
+        IntStream.range(0, 3).forEach(count -> {
+            new Client().send(large);
+            until(() -> held.size() > count);
+        });
+
+        early.send(large.substring(100_000));
+        until(() -> held.size() > 3 || !early.received.isEmpty());
+        assertThat(early.received).startsWith("HTTP/1.1 429");
+
+        String chunk = "10000\r\n" + "x".repeat(0x10000) + "\r\n";
+        var chunked = new Client().send("POST /hold HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk.repeat(2));
+        assertThat(chunked.await("overloaded")).startsWith("HTTP/1.1 429");
+    }
+
+    @Test
+    void aBodyThatIsArrivingIsShedBeforeOneThatIsRunning() {
+        String request = post("/hold", "x".repeat(600_000) + "<1>");
+        var running = new Client().send(request.substring(0, 100));
+        var arriving = new Client().send(request.substring(0, 100_000));
+        until(() -> gauge("http_buffered_bytes") > 90_000);
+        running.send(request.substring(100));
+        until(() -> held.size() == 1);
+
+        arriving.send(request.substring(100_000, 590_000));
+        until(() -> gauge("http_connections_shed") > 0);
+        assertThat(gauge("http_connections")).isEqualTo(2);
+        arriving.await("overloaded");
+
+        held.getFirst().run();
+        running.await("<1>");
+    }
+
+    @Test
     void anIdleConnectionMakesWayForANewOne() {
         var busy = new Client().send(post("/hold", "<1>"));
         until(() -> held.size() == 1);
