@@ -3,6 +3,7 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,14 +42,29 @@ class ReroutedRetriesTest {
     }
 
     @Test
-    void alsoFromLeadersThatHaveNotLoadedTheOldRelease() {
+    void alsoOnceTheOldReleaseCannotBeLoaded() {
         List<String> first = orders("first");
         stage.cluster.deploy(changed("component"), 1);
+        stage.cluster.deploy(changed("callback"), 1);
         stage.cluster.deploy(changed("constant"), 1);
         stage.cluster.machines().forEach(Machine::kill);
         stage.cluster.machines().forEach(Machine::start);
         stage.cluster.awaitReady();
 
+        assertThat(orders("first")).isEqualTo(first);
+    }
+
+    @Test
+    void alsoAfterAMoveAndASplit() {
+        List<String> first = orders("first");
+        stage.cluster.deploy(changed("component"), 1);
+        stage.administer(0, 0, new Command.MoveShard("shop-0", 1)).body();
+        stage.runFor(3_000);
+        assertThat(orders("first")).isEqualTo(first);
+
+        stage.administer(0, 1, new Command.ReshardService("shop", 8)).body();
+        stage.runFor(8_000);
+        assertThat(stage.cluster.machine(0).replica().status().services()).containsKey("shop-7");
         assertThat(orders("first")).isEqualTo(first);
     }
 
