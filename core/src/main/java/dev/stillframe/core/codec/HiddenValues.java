@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The account of the values that one run finds in unknown fields, and of those that it leaves. Nothing in a new record
  * says which old one it stands for, so only its place does. A value is in doubt whenever the run has made a record of its type
  * for which that could be wrong: if the value is gone; if it has left its place, and the new record has taken no other's; or
- * if the new record has taken it over, while the old one lives on elsewhere.
+ * if the new record has taken it over, while the old one lives on elsewhere. A stored record that lacks the field may have been
+ * made by an earlier run, so the value is in doubt too if one is brought to the place that it has left, or anywhere if it is gone.
  */
 public final class HiddenValues {
     private record Value(Class<?> record, int tag, ByteBuffer bytes) {}
@@ -26,6 +27,9 @@ public final class HiddenValues {
 
     /** From a place to one inside it, by a field's tag, a map's key or a list's index. */
     private record Step(int from, Object by) {}
+
+    /** A record's type, and the unknown fields that it has. */
+    private record Brought(Class<?> record, Set<Integer> tags) {}
 
     /** Numbers the places from 1. The whole row is 0. */
     private final Map<Step, Integer> places = new HashMap<>();
@@ -43,6 +47,11 @@ public final class HiddenValues {
     private final List<StoredValue> succeeded = new ArrayList<>();
 
     private final Set<ByteBuffer> kept = new HashSet<>();
+
+    /** The records that are at a place where they were not, and the values that have left a place to one which lacks them. */
+    private final Set<Brought> brought = new HashSet<>();
+
+    private final Set<Value> ousted = new HashSet<>();
 
     private final Set<Class<?>> made = new HashSet<>();
     private final Set<Class<?>> madeWithoutPlace = new HashSet<>();
@@ -67,6 +76,47 @@ public final class HiddenValues {
                 displaced.add(found.value());
             }
         });
+        Map<Integer, List<StoredValue>> old = recordsByPlace(codec, before);
+        recordsByPlace(codec, after).forEach((place, now) -> compare(old.getOrDefault(place, List.of()), now));
+    }
+
+    private void compare(List<StoredValue> before, List<StoredValue> after) {
+        Map<ByteBuffer, Integer> old = new HashMap<>();
+        before.forEach(record -> old.merge(ByteBuffer.wrap(record.toBytes(true)), 1, Integer::sum));
+        Map<Value, Integer> stayed = new HashMap<>();
+        Set<Brought> come = new HashSet<>();
+        for (StoredValue each : after) {
+            valuesOf(each).forEach(value -> stayed.merge(value, 1, Integer::sum));
+            RecordCodec record = each.record;
+            if (record != null && old.merge(ByteBuffer.wrap(each.toBytes(true)), -1, Integer::sum) < 0) {
+                come.add(new Brought(record.type, Set.copyOf(each.unknown.keySet())));
+            }
+        }
+        brought.addAll(come);
+        for (Value value : before.stream().flatMap(HiddenValues::valuesOf).toList()) {
+            if (stayed.merge(value, -1, Integer::sum) < 0
+                    && come.stream().anyMatch(record -> !record.tags().contains(value.tag()))) {
+                ousted.add(value);
+            }
+        }
+    }
+
+    /** Here a list's items share a place, since to shift one brings nothing. */
+    private Map<Integer, List<StoredValue>> recordsByPlace(Codec codec, byte @Nullable [] row) {
+        Map<Integer, List<StoredValue>> records = new HashMap<>();
+        StoredValue whole = row == null ? null : UnknownFields.ifReadable(codec, row);
+        if (whole != null) {
+            gather(whole, 0, records);
+        }
+        return records;
+    }
+
+    private void gather(StoredValue stored, int place, Map<Integer, List<StoredValue>> records) {
+        if (stored.record != null) {
+            records.computeIfAbsent(place, _ -> new ArrayList<>()).add(stored);
+        }
+        boolean named = stored.record != null || stored.isMap;
+        partsOf(stored).forEach((by, part) -> gather(part, named ? inside(place, by) : place, records));
     }
 
     /** @param placed whether it has taken the unknown fields of the record whose place it has */
@@ -103,7 +153,8 @@ public final class HiddenValues {
             }
         });
         return Stream.of(
-                        gone.stream().filter(value -> made.contains(value.record())),
+                        gone.stream().filter(value -> made.contains(value.record()) || isBroughtWithout(value)),
+                        ousted.stream(),
                         displaced.stream().filter(value -> madeWithoutPlace.contains(value.record())),
                         succeeded.stream()
                                 .filter(old -> kept.contains(ByteBuffer.wrap(old.toBytes(true))))
@@ -112,6 +163,12 @@ public final class HiddenValues {
                 .flatMap(values -> values)
                 .map(Value::tag)
                 .collect(Collectors.toSet());
+    }
+
+    private boolean isBroughtWithout(Value value) {
+        return brought.stream()
+                .anyMatch(
+                        each -> each.record() == value.record() && !each.tags().contains(value.tag()));
     }
 
     private void forEach(Codec codec, byte @Nullable [] bytes, Consumer<Value> action) {
@@ -127,8 +184,11 @@ public final class HiddenValues {
 
     private void locate(StoredValue stored, int place, Consumer<Located> action) {
         valuesOf(stored).forEach(value -> action.accept(new Located(value, place)));
-        Map<?, StoredValue> parts = stored.isMap ? stored.entries() : stored.parts;
-        parts.forEach((by, part) -> locate(part, inside(place, by), action));
+        partsOf(stored).forEach((by, part) -> locate(part, inside(place, by), action));
+    }
+
+    private static Map<?, StoredValue> partsOf(StoredValue stored) {
+        return stored.isMap ? stored.entries() : stored.parts;
     }
 
     /** Not those of its parts. */

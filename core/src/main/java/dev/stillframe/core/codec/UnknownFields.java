@@ -100,7 +100,7 @@ public final class UnknownFields {
         return holdsUnknown(codec, bytes) ? ifReadable(codec, bytes) : null;
     }
 
-    private static @Nullable StoredValue ifReadable(Codec codec, byte[] bytes) {
+    static @Nullable StoredValue ifReadable(Codec codec, byte[] bytes) {
         try {
             return StoredValue.of(codec, bytes);
         } catch (MalformedException | BadValueException unreadable) {

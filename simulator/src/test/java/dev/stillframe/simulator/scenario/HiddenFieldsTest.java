@@ -71,6 +71,13 @@ class HiddenFieldsTest {
                             cx.put(CARTS, 1, new Cart(List.of(), cx.get(CARTS, 1).orElseThrow().lines()));
                             cx.put(LINES, 3, line(8, "keg", "", 0));
                         }
+                        case "confirm" -> { cx.put(LINES, 1, cx.get(LINES, 3).orElseThrow()); cx.delete(LINES, 3); }
+                        case "audit" -> { cx.put(LINES, 4, cx.get(LINES, 1).orElseThrow()); cx.put(LINES, 1, cx.get(LINES, 3).orElseThrow()); }
+                        case "promote" -> { cx.delete(LINES, 1); cx.put(LINES, 5, cx.get(LINES, 3).orElseThrow()); }
+                        case "restock" -> cx.put(CARTS, 1, new Cart(List.of(cx.get(LINES, 3).orElseThrow()), cx.get(CARTS, 1).orElseThrow().lines()));
+                        case "append" -> cx.put(LISTS, 1, new Lines(List.of(all.get(0), all.get(1), all.get(2), line(4, "cap", "", 0))));
+                        case "shrink" -> cx.put(LISTS, 1, new Lines(all.subList(1, all.size())));
+                        case "refile" -> { cx.delete(LISTS, 1); cx.put(LISTS, 9, new Lines(all)); }
                         case "sell" -> cx.put(ITEMS, 1, new Sold("ink" /*2 , 0 2*/));
                         case "send" -> { cx.send(Shop::remake, cx.get(LINES, 1).orElseThrow()); cx.delete(LINES, 1); }
                         default -> cx.put(BOARDS, 1, new Board(List.of(
@@ -122,6 +129,20 @@ class HiddenFieldsTest {
         assertThat(reply.code()).isEqualTo("service_error");
         assertThat(reply.message()).contains("fields of a version that was rolled back");
         stage.assertUnharmed();
+    }
+
+    /** Line 3 has no hidden field, so the old version may have made it from another in an earlier update. */
+    @ParameterizedTest
+    @ValueSource(strings = {"confirm", "audit", "promote", "restock"})
+    void soIsOneThatMayHaveBeenRemadeEarlier(String what) {
+        aRecordThatMayBeAnOldOneRemadeIsRefused(what);
+    }
+
+    @Test
+    void recordsWithAndWithoutThemMayShareAListThatShrinksOrMoves() {
+        stage.update(0, "shop.run", "'append'").result();
+        stage.update(0, "shop.run", "'shrink'").result();
+        stage.update(0, "shop.run", "'refile'").result();
     }
 
     @Test
