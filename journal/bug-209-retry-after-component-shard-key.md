@@ -26,7 +26,7 @@ receipt slips by in a move. `deploy` still refuses the changes that it sees, sin
 
 `ReroutedRetriesTest`: a component's constructor, a `toString` that the JDK calls and a constant, each forward and back; leaders that
 have restarted; and groups on different versions. Those five cases were seen to fail without the search. A sixth shows that a call
-which keeps its shard needs no other group.
+which keeps its shard needs no other group, and a seventh retries after a move and a split.
 
 ## Scripts
 
