@@ -45,6 +45,12 @@ public final class Allowance {
         return this;
     }
 
+    /** Only for a run that no replica of release 0.2.0 must reproduce. See {@link Balance#paysByPart}. */
+    public Allowance payingByPart(boolean pays) {
+        balance.paysByPart = pays;
+        return this;
+    }
+
     /** About the heap that the codecs have built for the run. It is no part of {@link #bytes}. */
     public long builtBytes() {
         return balance.built.bytes();

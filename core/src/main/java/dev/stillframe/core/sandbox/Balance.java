@@ -16,6 +16,9 @@ public final class Balance {
     /** Whether {@code ==} hides identity in an overload of {@code equals} too, which it does not in release 0.2.0. */
     public boolean hidesIdentity;
 
+    /** Whether JDK calls pay only for the part of a value that they work on, and not for all of it as in release 0.2.0. */
+    public boolean paysByPart;
+
     /** What the codecs have built for it. */
     public final HeapAccount built;
 

@@ -50,6 +50,9 @@ public final class Meter {
     /** See {@link Balance#hidesIdentity}. */
     public boolean hidesIdentity;
 
+    /** See {@link Balance#paysByPart}. */
+    public boolean paysByPart;
+
     /** Set while an overload of {@code equals} compares two values for its {@code ==}. */
     public boolean comparing;
 
@@ -90,6 +93,7 @@ public final class Meter {
         boolean outerHalted = halted;
         boolean outerRunning = running;
         boolean outerHidesIdentity = hidesIdentity;
+        boolean outerPaysByPart = paysByPart;
         Resource outerExceeded = exceeded;
         HeapAccount outerAccount = HeapAccount.enter(balance.built);
         steps = Math.max(0, balance.steps);
@@ -99,6 +103,7 @@ public final class Meter {
         halted = false;
         running = true;
         hidesIdentity = balance.hidesIdentity;
+        paysByPart = balance.paysByPart;
         exceeded = null;
         try {
             Object result = entry.invoke(cx, argument, outcome);
@@ -122,6 +127,7 @@ public final class Meter {
             halted = outerHalted;
             running = outerRunning;
             hidesIdentity = outerHidesIdentity;
+            paysByPart = outerPaysByPart;
             exceeded = outerExceeded;
             HeapAccount.enter(outerAccount);
         }

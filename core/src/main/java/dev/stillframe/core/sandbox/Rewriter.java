@@ -46,6 +46,7 @@ final class Rewriter {
                             MethodReferences.isLambda(method) || (functional && !method.name.startsWith("<"));
                     Metering.instrument(method, calledByJdk, classes, halting);
                     JdkCalls.rewriteOverloadOfEquals(method);
+                    Repricing.apply(method);
                 }
             }
             Records.rewrite(type);

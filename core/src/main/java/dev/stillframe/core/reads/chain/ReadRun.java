@@ -50,7 +50,8 @@ final class ReadRun extends Run implements Read, Call.Asker {
     private final ChainState chain;
     private final CallTree tree;
     private final int depth;
-    private final Allowance allowance = new Allowance(0, 0, _ -> hold(0, false)).hidingIdentity(true);
+    private final Allowance allowance =
+            new Allowance(0, 0, _ -> hold(0, false)).hidingIdentity(true).payingByPart(true);
     private @Nullable ReadRun inner;
 
     // The rest is of the run that is under way.

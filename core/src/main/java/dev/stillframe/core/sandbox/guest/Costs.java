@@ -8,6 +8,7 @@ import java.math.MathContext;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.RandomAccess;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Pays for JDK work by the sizes of its operands. A price never depends on an object's identity or capacity. */
 public final class Costs {
     private static final int CHAR_BYTES = 2;
-    private static final int CHARS_PER_STEP = 8;
+    static final int CHARS_PER_STEP = 8;
     private static final int SLOT_BYTES = 8;
     private static final int ELEMENT_BYTES = 32;
     private static final int ELEMENTS_MOVED_PER_STEP = 32;
@@ -70,7 +71,7 @@ public final class Costs {
     }
 
     public static void sort(@Nullable Object values) {
-        long weight = weigh(values);
+        long weight = weigh(values, !Parts.arePriced());
         long length = length(values);
         Meter.charge(weight * (Long.SIZE - Long.numberOfLeadingZeros(length)) / 4, 0);
     }
@@ -118,7 +119,7 @@ public final class Costs {
 
     public static void join(@Nullable Object collection, @Nullable Object added) {
         if (!(collection instanceof List)) {
-            weigh(added);
+            weigh(added, !(collection instanceof Queue && Parts.arePriced()));
         }
     }
 
@@ -180,6 +181,11 @@ public final class Costs {
      * so a list that holds itself, or holds another twice at each of 60 levels, ends the same way on every replica.
      */
     static long weigh(@Nullable Object value) {
+        return weigh(value, true);
+    }
+
+    /** @param deep false to leave out the containers that a record holds, which only service code can put in order */
+    private static long weigh(@Nullable Object value, boolean deep) {
         long own;
         if (value instanceof String text) {
             own = 1L + text.length() / (4 * CHARS_PER_STEP);
@@ -188,7 +194,7 @@ public final class Costs {
         } else {
             Iterable<?> parts = Values.parts(value);
             if (parts != null) {
-                return weighAll(parts);
+                return weighAll(parts, deep, !deep && value instanceof Composite);
             }
             own = 1 + digitsOf(value) / CHARS_PER_STEP;
         }
@@ -196,11 +202,11 @@ public final class Costs {
         return own;
     }
 
-    private static long weighAll(Iterable<?> parts) {
+    private static long weighAll(Iterable<?> parts, boolean deep, boolean plainOnly) {
         int frames = Meter.current().enter(2, 0, 1);
         long weight = 2;
         for (Object part : parts) {
-            weight += weigh(part);
+            weight += weigh(plainOnly && part != null && Values.parts(part) != null ? null : part, deep);
         }
         Meter.current().frames = frames;
         return weight;

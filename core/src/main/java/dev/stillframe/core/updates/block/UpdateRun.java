@@ -107,7 +107,8 @@ final class UpdateRun extends Run implements Update {
         Allowance allowance = Budget.of(limits)
                 .allowance()
                 .withHeap(mostBuiltBytes)
-                .hidingIdentity(regime.version() >= Version.THIRD);
+                .hidingIdentity(regime.version() >= Version.THIRD)
+                .payingByPart(regime.version() >= Version.THIRD);
         Result result = null;
         try {
             Object value = method.run(this, task.invocation().argument(), task.outcome(), allowance);
