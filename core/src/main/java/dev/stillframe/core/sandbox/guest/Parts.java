@@ -6,8 +6,8 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pays for JDK work on a part of a text or an array. No price is above that of the whole, in {@link Costs}. Operands that
- * are wrong are left for the JDK to refuse.
+ * Pays for JDK work on a part of a text or an array. A call that succeeds never costs more than it does by {@link Costs}.
+ * Operands that are wrong are left for the JDK to refuse.
  */
 public final class Parts {
     private Parts() {}
