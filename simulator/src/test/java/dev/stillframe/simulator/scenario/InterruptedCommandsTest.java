@@ -7,7 +7,13 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Reservation;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.LinkFault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Other commands go by between the two rounds of a deployment or a drop. */
@@ -56,6 +62,31 @@ class InterruptedCommandsTest {
 
         assertThat(writeOff(1).body().get("waiting")).isEmpty();
         assertThat(writeOff(2).message()).contains("g2 holds points");
+    }
+
+    @Test
+    void twoTriesThatOverlapAndBothFailKeepNoGroupFromBeingWrittenOff() {
+        stage.cluster.machine(1).kill();
+        List<Response> replies = new ArrayList<>();
+        stage.cluster.submitDeployment(0, WITH_POINTS, 1, replies::add);
+        stage.runFor(10_000);
+        stage.cluster.submitDeployment(2, WITH_POINTS, 1, replies::add);
+        stage.runFor(45_000);
+        assertThat(replies).hasSize(2).noneMatch(Answer.class::isInstance);
+
+        assertThat(writeOff(1).body().get("waiting")).isEmpty();
+    }
+
+    @Test
+    void aTryThatFailsDoesNotSpeakForOneThatMayHaveReachedItsSecondRound() {
+        var release = new Release("shop", Release.versionOf(WITH_POINTS), 1);
+        stage.cluster.network().add(LinkFault.cut(Set.of(0, 2), Set.of(1)));
+        stage.cluster.submitDeployment(0, WITH_POINTS, 1, _ -> {});
+        stage.runFor(10_000);
+        stage.administer(0, 0, new Command.Install(release, WITH_POINTS));
+        stage.runFor(30_000);
+
+        assertThat(writeOff(1).message()).contains("may have put points in g1");
     }
 
     /** g0 misses the second round. */

@@ -2,7 +2,6 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
-import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -16,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A group in which a deployment may have put a new shard, unknown to this group if that missed the second round. Its row stays
  * until this group runs a release with that shard there, or hears that the try which noted it will have no second round.
+ *
+ * @param attempt names that try. Each has rows of its own, since one may fail while another goes on
  */
-public record PossibleHome(int group, String shard) {
-    public static PossibleHome of(Shard shard) {
-        return new PossibleHome(shard.group(), shard.name());
+public record PossibleHome(int group, String shard, long attempt) {
+    public static PossibleHome of(Shard shard, long attempt) {
+        return new PossibleHome(shard.group(), shard.name(), attempt);
     }
 
     /** The name of a shard that may lie in the group, if there is one. */
@@ -43,6 +44,10 @@ public record PossibleHome(int group, String shard) {
         }
     }
 
+    public static void abandon(WritableRows state, List<Long> attempts) {
+        all(state).stream().filter(home -> attempts.contains(home.attempt)).forEach(home -> home.forget(state));
+    }
+
     /** The groups that run the shard may have moved it since. */
     private boolean leadsTo(int other, Homes homes) {
         return other == group || other == homes.groupOf(shard, group);
@@ -58,29 +63,24 @@ public record PossibleHome(int group, String shard) {
                 .toList();
     }
 
-    public boolean isNoted(Rows state) {
-        return state.get(key()) != null;
-    }
-
     public void note(WritableRows state) {
         state.put(key(), shard.getBytes(StandardCharsets.UTF_8));
     }
 
-    public void forget(WritableRows state) {
-        if (isNoted(state)) {
-            state.delete(key());
-        }
+    private void forget(WritableRows state) {
+        state.delete(key());
     }
 
-    static PossibleHome read(Decoder in) {
-        return new PossibleHome(in.below(Topology.MOST_GROUPS), in.string());
-    }
-
-    void write(Encoder out) {
-        out.varint(group).string(shard);
+    private static PossibleHome read(Decoder in) {
+        return new PossibleHome(in.below(Topology.MOST_GROUPS), in.string(), in.i64());
     }
 
     private byte[] key() {
-        return StateKeys.Space.RESERVATION.key().varint(group).string(shard).toBytes();
+        return StateKeys.Space.RESERVATION
+                .key()
+                .varint(group)
+                .string(shard)
+                .i64(attempt)
+                .toBytes();
     }
 }

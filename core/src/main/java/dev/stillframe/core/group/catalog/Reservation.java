@@ -5,7 +5,6 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param holder names the command, so that one which is run again goes on with it
  * @param broughtJar whether no other try at this deployment can have needed its jar
- * @param newHomes those that its latest try was the first to note
  */
-public record Reservation(String holder, long untilStamp, boolean broughtJar, List<PossibleHome> newHomes) {
+public record Reservation(String holder, long untilStamp, boolean broughtJar) {
     /** Its command's node renews it while it waits for other groups. */
     public static final long LEASE_MICROS = 4_000_000;
 
@@ -35,7 +33,7 @@ public record Reservation(String holder, long untilStamp, boolean broughtJar, Li
             return null;
         }
         Decoder in = new Decoder(row);
-        return new Reservation(in.string(), in.varint(), in.bool(), in.list(PossibleHome::read));
+        return new Reservation(in.string(), in.varint(), in.bool());
     }
 
     public static @Nullable Reservation inForce(Rows state, long stamp) {
@@ -56,12 +54,12 @@ public record Reservation(String holder, long untilStamp, boolean broughtJar, Li
     }
 
     public Reservation renewedAt(long stamp) {
-        return new Reservation(holder, stamp + LEASE_MICROS, broughtJar, newHomes);
+        return new Reservation(holder, stamp + LEASE_MICROS, broughtJar);
     }
 
     public void store(WritableRows state) {
         Encoder row = new Encoder().string(holder).varint(untilStamp).bool(broughtJar);
-        state.put(key(), row.list(newHomes, PossibleHome::write).toBytes());
+        state.put(key(), row.toBytes());
     }
 
     private static byte[] key() {

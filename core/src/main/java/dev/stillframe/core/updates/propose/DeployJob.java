@@ -3,6 +3,7 @@ package dev.stillframe.core.updates.propose;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
@@ -149,21 +150,18 @@ final class DeployJob implements Job {
         }
         if (activating) {
             activate(cut, placement);
-        } else if (reserves(cut)) {
-            reserve(cut, placement);
         }
-        cut.reply(ticket, new Answer(new byte[0]));
+        cut.reply(ticket, !activating && reserves(cut) ? reserve(cut, placement) : new Answer(new byte[0]));
         return true;
     }
 
-    private void reserve(Cut cut, Placement placement) {
-        List<PossibleHome> newHomes = placement
+    /** Answers with the number by which this try can be abandoned. */
+    private Answer reserve(Cut cut, Placement placement) {
+        long attempt = ticket.forward().attempt().number();
+        placement
                 .shards()
                 .filter(shard -> !cut.run().catalog().isShard(shard.name()))
-                .map(PossibleHome::of)
-                .filter(home -> !home.isNoted(cut.run().state()))
-                .toList();
-        newHomes.forEach(home -> home.note(cut.writes()));
+                .forEach(shard -> PossibleHome.of(shard, attempt).note(cut.writes()));
         Placement deployed = cut.run().catalog().placementOf(release.application());
         if (deployed != null) {
             Offers.note(cut.writes(), placement);
@@ -171,18 +169,19 @@ final class DeployJob implements Job {
             RivalReleases.offered(cut.writes(), placement, cut.stamp());
         }
         boolean first = broughtJar && reservation(cut) == null;
-        new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first, newHomes)
+        new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first)
                 .store(cut.writes());
+        return new Answer(new Encoder().i64(attempt).toBytes());
     }
 
     /** Takes back what the latest try alone has brought, since it will have no second round. */
-    static Answer abandon(Cut cut, Release release, boolean refused, Limits limits) {
+    static Answer abandon(Cut cut, Release release, boolean refused, List<Long> attempts, Limits limits) {
+        PossibleHome.abandon(cut.writes(), attempts);
         Reservation held = Reservation.heldBy(cut.run().state(), Reservation.holderOf(release));
         if (held != null) {
             if (Offers.takeBack(cut.writes(), release)) {
                 RivalReleases.takenBack(cut.writes(), release, cut.stamp(), limits);
             }
-            held.newHomes().forEach(home -> home.forget(cut.writes()));
             if (refused && held.broughtJar()) {
                 Jars.remove(cut.writes(), release);
             }

@@ -244,7 +244,9 @@ public final class Proposer {
             case Command.Unreserve done -> new RequestJob(ticket, cut -> ReserveJob.end(cut, done.holder()));
             case Command.Abandon abandon ->
                 new RequestJob(
-                        ticket, cut -> DeployJob.abandon(cut, abandon.release(), abandon.refused(), node.limits()));
+                        ticket,
+                        cut -> DeployJob.abandon(
+                                cut, abandon.release(), abandon.refused(), abandon.attempts(), node.limits()));
             case Command.Withdraw withdraw ->
                 new RequestJob(ticket, cut -> DeployJob.withdraw(cut, withdraw.release()));
             case Command.Condemn condemn ->

@@ -4,7 +4,6 @@ import dev.stillframe.core.group.catalog.Holdings;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Refusal;
-import java.util.List;
 
 /** The first round of a drop. It answers with a {@link Holdings}. */
 record ReserveJob(Ticket ticket, String holder, TurnWait turn) implements Job {
@@ -14,7 +13,7 @@ record ReserveJob(Ticket ticket, String holder, TurnWait turn) implements Job {
             if (!turn.isOver(cut)) {
                 return false;
             }
-            new Reservation(holder, cut.stamp() + Reservation.LEASE_MICROS, false, List.of()).store(cut.writes());
+            new Reservation(holder, cut.stamp() + Reservation.LEASE_MICROS, false).store(cut.writes());
             cut.reply(ticket, new Answer(Holdings.of(cut.run().state()).toBytes()));
         } catch (Refusal e) {
             cut.refuse(ticket, e.failure());

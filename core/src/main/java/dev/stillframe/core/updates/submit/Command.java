@@ -43,7 +43,7 @@ public sealed interface Command {
     record Withdraw(Release release) implements Command {}
 
     /** Comes before that, but only where this try's first half succeeded: elsewhere the reservation may be an earlier try's. */
-    record Abandon(Release release, boolean refused) implements Command {}
+    record Abandon(Release release, boolean refused, List<Long> attempts) implements Command {}
 
     /** The second half, once every group has the jar. */
     record Activate(Release release) implements Command {}
@@ -114,7 +114,7 @@ public sealed interface Command {
             case 12 -> new ProposeEpoch(in.i64(), in.string());
             case 13 -> new WriteOff(in.below(Topology.MOST_GROUPS), in.i64());
             case 14 -> new Equip(in.list(_ -> new Entry(in.bytes(), in.bytes())), in.bool());
-            case 19 -> new Abandon(Release.read(in), in.bool());
+            case 19 -> new Abandon(Release.read(in), in.bool(), in.list(Decoder::i64));
             case 18 -> new Reserve(in.string());
             case 21 -> new Condemn(in.string(), Leftovers.read(in));
             case 17 -> new Renew(in.string());
@@ -159,7 +159,7 @@ public sealed interface Command {
             case Unreserve unreserve -> out.u8(16).string(unreserve.holder());
             case Abandon abandon -> {
                 abandon.release().write(out.u8(19));
-                out.bool(abandon.refused());
+                out.bool(abandon.refused()).list(abandon.attempts(), (attempt, to) -> to.i64(attempt));
             }
             case Withdraw withdraw -> withdraw.release().write(out.u8(10));
             case Messages messages -> messages.triage().write(out.u8(5));

@@ -4,6 +4,7 @@ import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Holdings;
@@ -142,7 +143,12 @@ public final class Deployer {
                 List<Integer> willing = groups.stream()
                         .filter(group -> replies.get(group) instanceof Answer)
                         .toList();
-                giveUp(groups, willing, release, failures, done);
+                List<Long> attempts = willing.stream()
+                        .map(group -> ((Answer) replies.get(group)).json())
+                        .filter(reply -> reply.length > 0)
+                        .map(reply -> new Decoder(reply).i64())
+                        .toList();
+                giveUp(groups, willing, attempts, release, failures, done);
             }
         });
     }
@@ -151,6 +157,7 @@ public final class Deployer {
     private void giveUp(
             List<Integer> groups,
             List<Integer> willing,
+            List<Long> attempts,
             Release release,
             List<Failure> failures,
             Consumer<Response> done) {
@@ -169,7 +176,7 @@ public final class Deployer {
         if (willing.isEmpty()) {
             end.run();
         } else {
-            tell(willing, new Command.Abandon(release, refused), 0, WITHDRAWAL_MICROS, (_, _) -> end.run());
+            tell(willing, new Command.Abandon(release, refused, attempts), 0, WITHDRAWAL_MICROS, (_, _) -> end.run());
         }
     }
 
