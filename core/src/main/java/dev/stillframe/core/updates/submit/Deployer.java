@@ -143,8 +143,9 @@ public final class Deployer {
                 List<Integer> willing = groups.stream()
                         .filter(group -> replies.get(group) instanceof Answer)
                         .toList();
-                List<Long> attempts = willing.stream()
-                        .map(group -> ((Answer) replies.get(group)).json())
+                List<Long> attempts = replies.values().stream()
+                        .filter(Answer.class::isInstance)
+                        .map(reply -> ((Answer) reply).json())
                         .filter(reply -> reply.length > 0)
                         .map(reply -> new Decoder(reply).i64())
                         .toList();
