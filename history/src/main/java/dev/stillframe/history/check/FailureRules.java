@@ -92,7 +92,18 @@ final class FailureRules {
                 && call.deadlineMicros() >= FAIR_DEADLINE_MICROS
                 && Stream.concat(Stream.of(call.cell()), call.argument().reach())
                         .filter(cell -> !cell.equals(Step.NOWHERE))
-                        .allMatch(cell -> calm.groups().containsAll(holders.ever(cell)));
+                        .allMatch(cell -> calm.groups().containsAll(holders.since(cell, stampSeenBy(operation, calm))));
+    }
+
+    /** The latest frame that the call's node had answered with a while before. Groups that held a cell only earlier owe nothing. */
+    private long stampSeenBy(Operation operation, Calm calm) {
+        return history.operations().stream()
+                .filter(other -> other.call().node().equals(operation.call().node())
+                        && calm.span().contains(other.span())
+                        && other.span().toMicros() < operation.span().fromMicros() - RECEIPT_MICROS)
+                .mapToLong(other -> other.reply() instanceof Reply.Answered answer ? answer.frame().stamp() : 0)
+                .max()
+                .orElse(0);
     }
 
     private boolean mayHaveBeenShed(Operation refused) {

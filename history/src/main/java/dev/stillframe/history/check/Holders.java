@@ -37,6 +37,16 @@ final class Holders {
         return since == null ? Set.of(setup.groupOf(cell)) : since.getValue();
     }
 
+    /** Every group that has had a cell from a stamp on. */
+    Set<String> since(String cell, long stamp) {
+        Set<String> groups = new TreeSet<>(at(cell, stamp));
+        moved.getOrDefault(cell, Collections.emptyNavigableMap())
+                .tailMap(stamp)
+                .values()
+                .forEach(groups::addAll);
+        return groups;
+    }
+
     /** Every group that has had a cell. */
     Set<String> ever(String cell) {
         Set<String> groups = new TreeSet<>(Set.of(setup.groupOf(cell)));
