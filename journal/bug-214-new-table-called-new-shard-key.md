@@ -12,8 +12,8 @@ The fix of bug 177 digested the whole static initializer of each class whose fie
 
 ## Fix
 
-`Listing` leaves static initializers out. A changed constant is safe for retries since
-[bug 209](bug-209-retry-after-component-shard-key.md), so that case has moved from `AlteredShardKeysTest` to `ReroutedRetriesTest`.
+`Listing` leaves out the statements of an initializer that only set other fields. To leave it out whole caused
+[bug 243](bug-243-changed-constant-hides-rows.md).
 
 ## Test
 
@@ -25,4 +25,4 @@ The fix of bug 177 digested the whole static initializer of each class whose fie
 
 ## Cost
 
-`deploy` takes a change to a constant that a shard key is made from.
+None. A new constant whose value has a condition in it, or a `static` block, is still refused there.

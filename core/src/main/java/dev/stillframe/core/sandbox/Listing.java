@@ -33,13 +33,14 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Every instruction of a record's constructor, and of the jar's code that it leads to. Line numbers, the names of lambdas,
- * components that are only kept and static initializers do not count.
+ * components that are only kept and constants that it does not use do not count.
  */
 final class Listing {
     private final Classes classes;
     private final MessageDigest digest = Sha256.create();
     private final Map<MethodNode, Integer> numbers = new HashMap<>();
     private final ArrayDeque<MethodNode> unlisted = new ArrayDeque<>();
+    private final Map<String, MethodNode> initializers = new HashMap<>();
 
     private Listing(Classes classes) {
         this.classes = classes;
@@ -103,6 +104,7 @@ final class Listing {
                 case TableSwitchInsnNode choice -> placesOf(choice.dflt, choice.labels, places);
                 case MethodInsnNode call -> callees(call.owner, call.name, call.desc);
                 case InvokeDynamicInsnNode dynamic -> handles(dynamic);
+                case FieldInsnNode field when field.getOpcode() == Opcodes.GETSTATIC -> initializersOf(field);
                 case TypeInsnNode type when type.getOpcode() == Opcodes.NEW -> methodsOf(type.desc);
                 default -> "";
             };
@@ -149,7 +151,19 @@ final class Listing {
     private List<Integer> methodsOf(String name) {
         return reach(
                 type -> type.name.equals(name) && type.recordComponents == null,
-                method -> !method.name.equals("<clinit>"));
+                method -> (method.access & Opcodes.ACC_STATIC) == 0);
+    }
+
+    private List<Integer> initializersOf(FieldInsnNode field) {
+        List<String> owners = classes.get(field.owner) == null ? List.of() : List.copyOf(classes.ancestry(field.owner));
+        return classes.all().stream()
+                .filter(type -> owners.contains(type.name))
+                .flatMap(type -> type.methods.stream()
+                        .filter(method -> method.name.equals("<clinit>"))
+                        .map(method -> initializers.computeIfAbsent(
+                                type.name + "." + field.name, _ -> Initializers.of(method, field.name))))
+                .map(this::numberOf)
+                .toList();
     }
 
     private List<Integer> reach(Predicate<ClassNode> types, Predicate<MethodNode> methods) {

@@ -59,6 +59,11 @@ class AlteredShardKeysTest {
             buyer = Optional.of(buyer).map(String::%s).get();                                                | trim | strip
             class Rule { String of(String name) { return name.%s(); } } buyer = new Rule().of(buyer);        | trim | strip
             enum Rule { A; String of(String name) { return name.%s(); } } buyer = Rule.A.of(buyer);          | trim | strip
+            class Rule { static final String END = " x".%s(); } buyer = buyer + Rule.END;                    | trim | strip
+            class Rule { static final String A = " x".%s(), B = "".trim(), END = A + B; } buyer += Rule.END; | trim | strip
+            buyer += B; } static final String A, B; static { B = A = " x".%s();                              | trim | strip
+            buyer += B; } static final String A, B; static { var x = " x".%s(); A = ""; B = x;               | trim | strip
+            enum Rule { A("%s"); final String end; Rule(String end) { this.end = end; } } buyer += Rule.A.end; | x | y
             var text = new StringBuilder(); text.append(%s); buyer = text.toString();                        | buyer | seller
             char[] letters = buyer.toCharArray(); letters[0] = %s; buyer = String.valueOf(letters);          | 65 | 66
             if (buyer.length() > %s) { buyer = buyer.substring(0, 2); }                                      | 3 | 4

@@ -16,8 +16,7 @@ class ReroutedRetriesTest {
     private static final String SOURCE = """
             record Email(String text) { Email { text = text.trim() /*component .toLowerCase(Locale.ROOT) component*/; } }
             record Tag(String text) { public String toString() { return text /*callback + "!" callback*/; } }
-            class Rule { static final String END = "x".trim() /*constant + "y" constant*/; }
-            record Order(@ShardKey String buyer, Email email, Tag tag) { Order { buyer = email.text() + List.of(tag) + Rule.END; } }
+            record Order(@ShardKey String buyer, Email email, Tag tag) { Order { buyer = email.text() + List.of(tag); } }
             @Application(name = "shop", services = Shop.class) @Service(name = "shop", shards = 4) class Shop {
                 @Exposed public static long order(Update cx, Order order) { return cx.newId(); }
                 /*other @Exposed public static void other(Update cx, @ShardKey int id) {} other*/
@@ -29,7 +28,7 @@ class ReroutedRetriesTest {
     private final Stage stage = new Stage(FIRST, 2);
 
     @ParameterizedTest
-    @ValueSource(strings = {"component", "callback", "constant"})
+    @ValueSource(strings = {"component", "callback"})
     void aRetryGetsItsFirstReply(String change) {
         List<String> first = orders("first");
         stage.cluster.deploy(changed(change), 1);
@@ -46,8 +45,20 @@ class ReroutedRetriesTest {
         List<String> first = orders("first");
         stage.cluster.deploy(changed("component"), 1);
         stage.cluster.deploy(changed("callback"), 1);
-        stage.cluster.deploy(changed("constant"), 1);
+        stage.cluster.deploy(changed("other"), 1);
         stage.cluster.machines().forEach(Machine::kill);
+        stage.cluster.machines().forEach(Machine::start);
+        stage.cluster.awaitReady();
+
+        assertThat(orders("first")).isEqualTo(first);
+    }
+
+    @Test
+    void alsoAfterALeapOfTheClusterClock() {
+        List<String> first = orders("first");
+        stage.cluster.deploy(changed("component"), 1);
+        stage.cluster.machines().forEach(Machine::kill);
+        stage.cluster.machines().forEach(machine -> machine.clocks().misset(8 * 3_600_000_000L));
         stage.cluster.machines().forEach(Machine::start);
         stage.cluster.awaitReady();
 

@@ -16,17 +16,24 @@ import java.util.List;
  * just replaced, and those that it has agreed to, which other groups may run. It is one row of the state.
  */
 public final class RivalReleases {
+    /** A block's stamp, and the time for which its group has run. */
+    public record Moment(long stamp, long runningMicros) {
+        private static final Moment NEVER = new Moment(Long.MAX_VALUE, 0);
+    }
+
     /**
      * One of them.
      *
-     * @param untilStamp from then on, no idempotency key of its calls need be honoured
+     * @param ended when it last could take a call
+     * @param lifeMicros for how long after that its calls' idempotency keys are honoured
      * @param computing its methods that {@linkplain ServiceMethod#computesShardKey compute their shard keys}
      */
-    public record Rival(Release release, long untilStamp, List<String> computing) {
+    public record Rival(Release release, Moment ended, long lifeMicros, List<String> computing) {
         private static Rival open(Placement code) {
             return new Rival(
                     code.release(),
-                    Long.MAX_VALUE,
+                    Moment.NEVER,
+                    0,
                     code.program().services().stream()
                             .flatMap(service -> service.methods().stream())
                             .filter(ServiceMethod::computesShardKey)
@@ -35,9 +42,15 @@ public final class RivalReleases {
         }
 
         /** Another group may still run a call that it had cleared by then. */
-        private Rival ending(long stamp, Limits limits) {
-            long until = stamp + limits.micros(Limit.MAX_DEADLINE_MS) + limits.micros(Limit.IDEMPOTENCY_MS);
-            return new Rival(release, Math.min(untilStamp, until), computing);
+        private Rival ending(Moment now, Limits limits) {
+            long life = limits.micros(Limit.MAX_DEADLINE_MS) + limits.micros(Limit.IDEMPOTENCY_MS);
+            return ended.equals(Moment.NEVER) ? new Rival(release, now, life, computing) : this;
+        }
+
+        /** Keys last by running time, which no leap of the stamps hurries. A new group has only the stamp to go by. */
+        private boolean hasLapsed(Moment now) {
+            long ran = now.runningMicros() - ended.runningMicros();
+            return now.stamp() - ended.stamp() >= lifeMicros && (ran < 0 || ran >= lifeMicros);
         }
 
         /** Whether it might pick another shard for a call than a running method does. */
@@ -48,42 +61,47 @@ public final class RivalReleases {
 
     private RivalReleases() {}
 
-    public static List<Rival> at(Rows state, long stamp) {
+    public static List<Rival> at(Rows state, Moment now) {
         byte[] row = state.get(key());
         List<Rival> all = new ArrayList<>();
         if (row != null) {
-            all.addAll(new Decoder(row).list(in -> new Rival(Release.read(in), in.varint(), in.list(Decoder::string))));
+            all.addAll(new Decoder(row)
+                    .list(in -> new Rival(
+                            Release.read(in),
+                            new Moment(in.varint(), in.varint()),
+                            in.varint(),
+                            in.list(Decoder::string))));
         }
-        all.removeIf(rival -> rival.untilStamp() <= stamp);
+        all.removeIf(rival -> rival.hasLapsed(now));
         return all;
     }
 
     /** Notes a release that the group has agreed to. It stays until the group next activates one of its application. */
-    public static void offered(WritableRows state, Placement next, long stamp) {
-        List<Rival> all = without(state, next.release(), stamp);
+    public static void offered(WritableRows state, Placement next, Moment now) {
+        List<Rival> all = without(state, next.release(), now);
         all.add(Rival.open(next));
         store(state, all);
     }
 
     /** For an offer that has come to nothing. The release may still have run just before it. */
-    public static void takenBack(WritableRows state, Release release, long stamp, Limits limits) {
-        List<Rival> all = PastReleases.includes(state, release) ? at(state, stamp) : without(state, release, stamp);
-        all.replaceAll(rival -> rival.release().equals(release) ? rival.ending(stamp, limits) : rival);
+    public static void takenBack(WritableRows state, Release release, Moment now, Limits limits) {
+        List<Rival> all = PastReleases.includes(state, release) ? at(state, now) : without(state, release, now);
+        all.replaceAll(rival -> rival.release().equals(release) ? rival.ending(now, limits) : rival);
         store(state, all);
     }
 
     /** Notes that a release is replacing one, which may be itself. */
-    public static void replaced(WritableRows state, Placement deployed, Release next, long stamp, Limits limits) {
-        List<Rival> all = without(state, deployed.release(), stamp);
+    public static void replaced(WritableRows state, Placement deployed, Release next, Moment now, Limits limits) {
+        List<Rival> all = without(state, deployed.release(), now);
         all.add(Rival.open(deployed));
         all.removeIf(rival -> rival.release().equals(next));
-        all.replaceAll(rival ->
-                rival.release().application().equals(next.application()) ? rival.ending(stamp, limits) : rival);
+        all.replaceAll(
+                rival -> rival.release().application().equals(next.application()) ? rival.ending(now, limits) : rival);
         store(state, all);
     }
 
-    private static List<Rival> without(Rows state, Release release, long stamp) {
-        List<Rival> all = at(state, stamp);
+    private static List<Rival> without(Rows state, Release release, Moment now) {
+        List<Rival> all = at(state, now);
         all.removeIf(rival -> rival.release().equals(release));
         return all;
     }
@@ -92,7 +110,10 @@ public final class RivalReleases {
         if (!all.isEmpty()) {
             Encoder row = new Encoder().list(all, (rival, out) -> {
                 rival.release().write(out);
-                out.varint(rival.untilStamp()).list(rival.computing(), (method, _) -> out.string(method));
+                out.varint(rival.ended().stamp())
+                        .varint(rival.ended().runningMicros())
+                        .varint(rival.lifeMicros())
+                        .list(rival.computing(), (method, _) -> out.string(method));
             });
             state.put(key(), row.toBytes());
         } else if (state.get(key()) != null) {

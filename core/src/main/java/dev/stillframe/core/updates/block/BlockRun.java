@@ -13,6 +13,7 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.PastReleases;
+import dev.stillframe.core.group.catalog.RivalReleases;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Header;
@@ -124,6 +125,10 @@ public final class BlockRun {
      */
     public long expiredUpTo() {
         return oldestLeap == null ? stamp : oldestLeap.fromStamp();
+    }
+
+    public RivalReleases.Moment moment() {
+        return new RivalReleases.Moment(stamp, runningMicros);
     }
 
     public Catalog catalog() {

@@ -166,7 +166,7 @@ final class DeployJob implements Job {
         if (deployed != null) {
             Offers.note(cut.writes(), placement);
             RolledBackFields.noteOffer(cut.writes(), deployed, placement);
-            RivalReleases.offered(cut.writes(), placement, cut.stamp());
+            RivalReleases.offered(cut.writes(), placement, cut.run().moment());
         }
         boolean first = broughtJar && reservation(cut) == null;
         new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first)
@@ -180,7 +180,7 @@ final class DeployJob implements Job {
         Reservation held = Reservation.heldBy(cut.run().state(), Reservation.holderOf(release));
         if (held != null) {
             if (Offers.takeBack(cut.writes(), release)) {
-                RivalReleases.takenBack(cut.writes(), release, cut.stamp(), limits);
+                RivalReleases.takenBack(cut.writes(), release, cut.run().moment(), limits);
             }
             if (refused && held.broughtJar()) {
                 Jars.remove(cut.writes(), release);
@@ -250,7 +250,11 @@ final class DeployJob implements Job {
         if (deployed != null && cut.run().regime().version() >= Version.THIRD) {
             RolledBackFields.note(cut.writes(), deployed, placement);
             RivalReleases.replaced(
-                    cut.writes(), deployed, release, cut.stamp(), leading.node().limits());
+                    cut.writes(),
+                    deployed,
+                    release,
+                    cut.run().moment(),
+                    leading.node().limits());
             Offers.close(cut.writes(), release);
         }
         if (reserves(cut)) {

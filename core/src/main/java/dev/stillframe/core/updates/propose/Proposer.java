@@ -493,7 +493,7 @@ public final class Proposer {
             return;
         }
         leading.fences().renew(tip.state(), cut.stamp());
-        leading.rerouting().renew(cut.run().state(), cut.stamp());
+        leading.rerouting().renew(cut.run().state(), cut.run().moment());
         leading.claimants().forEach(trial -> trial.carryClaim(cut));
         leading.claimants().clear();
         runOnWorker(

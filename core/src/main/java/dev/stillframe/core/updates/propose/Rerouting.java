@@ -63,9 +63,9 @@ final class Rerouting {
     }
 
     /** On the replica's thread, before each cut. */
-    void renew(Rows state, long stamp) {
+    void renew(Rows state, RivalReleases.Moment now) {
         rivals.clear();
-        RivalReleases.at(state, stamp)
+        RivalReleases.at(state, now)
                 .forEach(rival -> rivals.add(new Rival(rival, catalogs.placementIfLoaded(rival.release()))));
     }
 

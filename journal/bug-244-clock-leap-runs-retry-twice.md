@@ -1,0 +1,28 @@
+# Bug 244: after a leap of the cluster clock, a rerouted retry ran twice
+
+Found by the tester of the fixes to moves and shard keys (a model).
+
+## How it showed
+
+A deployment changed a shard key, and the group restarted with its clocks 8 hours ahead. 12 keyed retries left 20 rows.
+
+## Cause
+
+`RivalReleases` (bug 209) forgot the old release by stamps. Idempotency keys last by running time.
+
+## Fix
+
+It is forgotten once both have passed.
+
+## Test
+
+`ReroutedRetriesTest.alsoAfterALeapOfTheClusterClock`, seen to fail without the fix.
+
+## Scripts
+
+`clock-leap-runs-retry-twice` passes, also with `CONTROL=1`. It changes a component's constructor, since the constant that first showed the bug is
+now refused (bug 243).
+
+## Cost
+
+A longer row of rival releases.
