@@ -101,7 +101,9 @@ final class FailureRules {
                 .filter(other -> other.call().node().equals(operation.call().node())
                         && calm.span().contains(other.span())
                         && other.span().toMicros() < operation.span().fromMicros() - RECEIPT_MICROS)
-                .mapToLong(other -> other.reply() instanceof Reply.Answered answer ? answer.frame().stamp() : 0)
+                .mapToLong(other -> other.reply() instanceof Reply.Answered answer
+                        ? answer.frame().stamp()
+                        : 0)
                 .max()
                 .orElse(0);
     }
