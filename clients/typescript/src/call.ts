@@ -121,9 +121,7 @@ function doubt(last: CallError, maybeResent: boolean): CallError {
   if (last.code === "outcome_unknown") {
     return last;
   }
-  const why = maybeResent
-    ? "the gateway does not say that it made a single attempt (Stillframe-Tries)"
-    : "an attempt may have taken effect";
+  const why = maybeResent ? "the gateway made several attempts" : "an attempt may have taken effect";
   const reason = `${why}, and the last one ended in ${last.message}`;
   return new CallError("outcome_unknown", reason, last.idempotencyKey, { cause: last });
 }

@@ -7,7 +7,6 @@ import { parse } from "./json.js";
 const MAX_ANSWER_BYTES = 256 << 20;
 /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
 const VERDICT = "stillframe-verdict";
-const HOP = "stillframe-hop";
 /** A gateway's list of the status of each try. */
 const TRIES = "stillframe-tries";
 
@@ -156,7 +155,7 @@ function interpret({ statusCode, headers }: http.IncomingMessage, json: string):
     return { kind: "answered", token, body: body as AnswerBody, json };
   }
   if (VERDICT in headers && typeof body.error?.code === "string") {
-    const maybeResent = mayHaveBeenResent(headers);
+    const maybeResent = !/^(\d{3})?$/.test(`${headers[TRIES] ?? ""}`);
     return { kind: "refused", code: body.error.code, message: body.error.message ?? "", token, maybeResent };
   }
   // Such as a gateway's error, which says nothing of what the node did.
@@ -166,12 +165,6 @@ function interpret({ statusCode, headers }: http.IncomingMessage, json: string):
     message: `status ${statusCode} in a reply that is not a node's`,
     sent: true,
   };
-}
-
-/** A node's refusal leaves with `Connection` and no `Date`. A proxy must drop the one, and add the other. */
-function mayHaveBeenResent(headers: http.IncomingHttpHeaders): boolean {
-  const passedOn = HOP in headers && (!("connection" in headers) || "date" in headers);
-  return passedOn && !/^\d{3}$/.test(`${headers[TRIES]}`);
 }
 
 function tryParse(json: string): Partial<AnswerBody> & { error?: { code?: Code; message?: string } } {

@@ -176,9 +176,7 @@ final class Call {
         if (idempotencyKey == null || !inDoubt || last.code() == Code.OUTCOME_UNKNOWN) {
             return plain;
         }
-        String doubt = last.maybeResent()
-                ? "the gateway does not say that it made a single attempt (Stillframe-Tries)"
-                : "an attempt may have taken effect";
+        String doubt = last.maybeResent() ? "the gateway made several attempts" : "an attempt may have taken effect";
         String reason = doubt + ", and the last one ended in " + plain.getMessage();
         return new CallException(Code.OUTCOME_UNKNOWN, reason, idempotencyKey, plain);
     }

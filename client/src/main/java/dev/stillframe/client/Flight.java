@@ -16,8 +16,6 @@ final class Flight {
     /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
     private static final String VERDICT = "Stillframe-Verdict";
 
-    private static final String HOP = "Stillframe-Hop";
-
     /** A gateway's list of the status of each try. */
     private static final String TRIES = "Stillframe-Tries";
 
@@ -122,12 +120,8 @@ final class Flight {
         }
     }
 
-    /** A node's refusal leaves with {@code Connection} and no {@code Date}. A proxy must drop the one, and add the other. */
     private static boolean mayHaveBeenResent(HttpHeaders headers) {
-        boolean passedOn = headers.firstValue(HOP).isPresent()
-                && (headers.firstValue("Connection").isEmpty()
-                        || headers.firstValue("Date").isPresent());
-        return passedOn && !String.join(",", headers.allValues(TRIES)).matches("\\d{3}");
+        return !String.join(",", headers.allValues(TRIES)).matches("(\\d{3})?");
     }
 
     private static @Nullable Token tokenOf(JsonNode tree) {

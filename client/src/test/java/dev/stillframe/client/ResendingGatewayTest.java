@@ -9,16 +9,22 @@ import java.io.IOException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** The mock's server adds a {@code Date}, as a proxy does. */
 class ResendingGatewayTest {
     @Test
     void aRefusalThatMayBeOfASecondTryLeavesAnUpdateInDoubt() throws IOException {
-        for (String[] tries : new String[][] {{}, {"502, 401"}, {"502", "401"}}) {
+        for (String[] tries : new String[][] {{"502, 401"}, {"502", "401"}}) {
             CallException failure = failure(ResendingGatewayTest::update, MockNode.refuse("unauthorized"), tries);
 
             assertThat(failure.code()).isEqualTo(Code.OUTCOME_UNKNOWN);
             assertThat(failure.getCause()).hasMessageContaining("unauthorized");
         }
+    }
+
+    @Test
+    void aGatewayThatListsNoTriesHidesNoRefusal() throws IOException {
+        assertThat(failure(ResendingGatewayTest::update, MockNode.refuse("bad_request"))
+                        .code())
+                .isEqualTo(Code.BAD_REQUEST);
     }
 
     @Test
@@ -29,7 +35,10 @@ class ResendingGatewayTest {
         assertThat(failure(ResendingGatewayTest::update, MockNode.reject(5), "502, 422")
                         .code())
                 .isEqualTo(Code.REJECTED);
-        assertThat(failure(client -> client.read("kv", "get", 1, Integer.class), MockNode.refuse("not_found"))
+        assertThat(failure(
+                                client -> client.read("kv", "get", 1, Integer.class),
+                                MockNode.refuse("not_found"),
+                                "502, 404")
                         .code())
                 .isEqualTo(Code.NOT_FOUND);
     }
@@ -41,7 +50,6 @@ class ResendingGatewayTest {
     private static CallException failure(Consumer<StillframeClient> call, Step refusal, String... tries)
             throws IOException {
         Step passedOn = exchange -> {
-            exchange.getResponseHeaders().add("Stillframe-Hop", "true");
             for (String each : tries) {
                 exchange.getResponseHeaders().add("Stillframe-Tries", each);
             }

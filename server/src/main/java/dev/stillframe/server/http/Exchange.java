@@ -120,8 +120,7 @@ final class Exchange {
     }
 
     String connectionHeader() {
-        boolean explicit = oldClient || (reply != null && reply.isRefusal());
-        return last ? "connection: close\r\n" : explicit ? "connection: keep-alive\r\n" : "";
+        return last ? "connection: close\r\n" : oldClient ? "connection: keep-alive\r\n" : "";
     }
 
     private static Reply tooLarge(Route route) {

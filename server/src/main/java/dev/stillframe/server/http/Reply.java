@@ -22,10 +22,6 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
     public static final Reply OK = json("{\"ok\":true}");
 
     private static final String JSON = "application/json";
-
-    /** The second says that this left with {@code Connection} and no {@code Date}, by which clients notice a proxy. */
-    private static final String REFUSAL_HEADERS = "stillframe-verdict: true\r\nstillframe-hop: true\r\n";
-
     private static final int MAX_HEAD_BYTES = 256;
     private static final byte[] OK_JSON_HEAD = head(200, JSON);
     private static final byte[] OVERLOADED_HEAD = head(429, JSON);
@@ -86,10 +82,6 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
         };
     }
 
-    boolean isRefusal() {
-        return status >= 400;
-    }
-
     public Reply withHeaders(Map<String, String> others) {
         return new Reply(status, contentType, body, others);
     }
@@ -118,7 +110,7 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
 
     private static byte[] head(int status, String contentType) {
         return ("HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n"
-                        + (status >= 400 ? REFUSAL_HEADERS : "")
+                        + (status >= 400 ? "stillframe-verdict: true\r\n" : "")
                         + (status == 401 ? "www-authenticate: Bearer\r\n" : "")
                         + ("content-type: " + contentType + "\r\n")
                         + "content-length: ")

@@ -126,13 +126,6 @@ class HttpServerTest {
     }
 
     @Test
-    void aRefusalHasTheHeadersByWhichAProxyIsNoticed() {
-        assertThat(new Client().send(post("/nowhere", "x")).await("no such path"))
-                .contains("stillframe-hop: true", "connection: keep-alive")
-                .doesNotContainIgnoringCase("date:");
-    }
-
-    @Test
     void chunkedBodiesAndContinueWork() {
         var client =
                 new Client().send("POST /echo HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n");
