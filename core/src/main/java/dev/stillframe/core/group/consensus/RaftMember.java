@@ -191,7 +191,7 @@ final class RaftMember {
         }
         if (!log.isWriting()) {
             writeStartedMicros = nowMicros;
-            log.flush(written);
+            log.flush(settings.isSoleVoter(), written);
         }
     }
 

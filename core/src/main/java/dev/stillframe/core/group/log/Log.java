@@ -117,8 +117,12 @@ public final class Log {
         compacted = true;
     }
 
-    /** Starts a write, unless one is under way or nothing has changed. The vote reaches the disk before the entries. */
-    public void flush(Runnable done) {
+    /**
+     * Starts a write, unless one is under way or nothing has changed. The vote reaches the disk before the entries.
+     *
+     * @param alone whether the replica has its group's only vote now
+     */
+    public void flush(boolean alone, Runnable done) {
         owner.check();
         boolean writeVote = !isVoteDurable();
         if (writing || !(writeVote || compacted || durableIndex < entries.lastIndex())) {
@@ -137,6 +141,9 @@ public final class Log {
                     }
                     if (slice.size() > 0) {
                         segments.append(slice, segmentBytes);
+                        if (alone) {
+                            segments.syncEnd();
+                        }
                     }
                     if (dropThrough >= 0) {
                         segments.dropThrough(dropThrough);

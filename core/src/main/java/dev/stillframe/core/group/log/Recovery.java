@@ -57,9 +57,6 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
         Segments segments = resumes && found.getFirst().number() != Segments.FIRST
                 ? Segments.resume(disk, salt, found)
                 : Segments.rewrite(disk, salt, entries, whole);
-        if (alone) {
-            segments.syncEnd();
-        }
         return new Recovery(vote, entries, segments);
     }
 

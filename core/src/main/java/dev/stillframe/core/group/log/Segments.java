@@ -31,7 +31,7 @@ final class Segments implements Closeable {
     private final NavigableMap<Long, Long> starts = new TreeMap<>();
 
     private final DiskFile end;
-    private boolean syncsEnd;
+    private boolean endIsListed;
     private Segment newest;
     private long newestNumber;
 
@@ -87,9 +87,11 @@ final class Segments implements Closeable {
 
     /** For a log with no copy elsewhere, where damage to its last batch must not pass for a torn write. */
     void syncEnd() throws IOException {
-        syncsEnd = true;
         end.sync();
-        disk.syncFolder();
+        if (!endIsListed) {
+            disk.syncFolder();
+            endIsListed = true;
+        }
     }
 
     /** Makes a slice durable, in a new segment if the newest has reached {@code segmentBytes}. */
@@ -103,9 +105,6 @@ final class Segments implements Closeable {
         }
         newest.append(slice);
         newest.end(newestNumber).write(end);
-        if (syncsEnd) {
-            end.sync();
-        }
         starts.putIfAbsent(newestNumber, slice.previousIndex());
     }
 

@@ -78,7 +78,7 @@ class LogTest {
         long before = counted.syncs();
         for (int i = 0; i < 10; i++) {
             log.append(1, bytes("e"));
-            log.flush(() -> {});
+            log.flush(alone, () -> {});
         }
         assertThat(log.durableIndex()).isZero();
         drain(log);
@@ -90,7 +90,7 @@ class LogTest {
     void anEntryReplacedDuringItsWriteIsNotDurable() throws IOException {
         Log log = open();
         log.append(1, bytes("old"));
-        log.flush(() -> {});
+        log.flush(alone, () -> {});
         log.dropAfter(0);
         log.append(2, bytes("new"));
         jobs.remove().run();
@@ -206,6 +206,23 @@ class LogTest {
             flip("entry 3");
 
             assertThatThrownBy(this::open).as("seed %d", seed).hasMessageContaining("beyond height 2");
+        }
+    }
+
+    @Test
+    void aReplicaThatHasBecomeAloneKnowsItsLastBatchToo() throws IOException {
+        for (int seed = 0; seed < 20; seed++) {
+            disk = new MemoryDisk();
+            Log.format(disk, 0, 0);
+            alone = false;
+            Log log = open();
+            alone = true;
+            log.append(1, bytes("alone"));
+            drain(log);
+            disk.crash(new SplittableRandom(seed));
+            flip("alone");
+
+            assertThatThrownBy(this::open).as("seed %d", seed).hasMessageContaining("beyond height 0");
         }
     }
 
@@ -392,7 +409,7 @@ class LogTest {
     }
 
     private void drain(Log log) {
-        for (log.flush(() -> {}); !jobs.isEmpty(); log.flush(() -> {})) {
+        for (log.flush(alone, () -> {}); !jobs.isEmpty(); log.flush(alone, () -> {})) {
             jobs.remove().run();
         }
     }
