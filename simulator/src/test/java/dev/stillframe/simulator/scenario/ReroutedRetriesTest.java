@@ -66,6 +66,17 @@ class ReroutedRetriesTest {
     }
 
     @Test
+    void aShardKeyThatChangesEachTimeItsRecordIsRebuiltIsRefused() {
+        Stage unsteady =
+                new Stage(TestJars.compile(SOURCE.replace("buyer = email.text()", "buyer += email.text()")), 2);
+
+        Stage.Reply reply = unsteady.await(
+                unsteady.startUpdate(0, "shop.order", "{'buyer':'','email':{'text':'a'},'tag':{'text':'b'}}", "key"));
+
+        assertThat(reply.message()).contains("another shard key of its own output");
+    }
+
+    @Test
     void alsoAfterAMoveAndASplit() {
         List<String> first = orders("first");
         stage.cluster.deploy(changed("component"), 1);
