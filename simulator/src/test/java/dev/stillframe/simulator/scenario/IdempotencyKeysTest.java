@@ -166,6 +166,27 @@ class IdempotencyKeysTest {
         stage.assertUnharmed();
     }
 
+    @Test
+    void aKeyThatTwoMergedShardsKnewAnswersBothItsCalls() {
+        stage = new Stage(SHARDED_JAR, 1);
+        List<String> names = IntStream.range(0, 8)
+                .mapToObj(n -> "'user " + n + "'")
+                .filter(name -> addWithOneKey(name).equals("1"))
+                .toList();
+
+        stage.administer(0, 0, new Command.ReshardService("accounts", 1)).body();
+        stage.runFor(5_000);
+
+        assertThat(stage.cluster.machine(0).replica().catalog().service("accounts"))
+                .hasSize(1);
+        assertThat(names).map(this::addWithOneKey).containsExactly("1", "1");
+        assertThat(addWithOneKey("'another'")).isEqualTo("bad_request");
+    }
+
+    private String addWithOneKey(String name) {
+        return stage.await(stage.startUpdate(0, "accounts.add", name, "one")).outcome();
+    }
+
     private List<String> addToEveryAccount() {
         List<Reply> replies = IntStream.range(0, 1_500)
                 .mapToObj(n -> stage.startUpdate(0, "accounts.add", "'user " + n + "'", "key " + n))

@@ -36,6 +36,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,8 +190,14 @@ public final class BlockRun {
         Shelf shelf = Shelf.of(shard, identity);
         ReceiptId id = receipts.idOf(identity);
         Receipt receipt = receipts.findGathered(shelf, id);
-        receipt = receipt != null ? receipt : index.find(view, shelf, id);
+        receipt = receipt != null ? receipt : index.find(view, shelf, id, _ -> true);
         return receipt == null && hasOldReceipts ? OldReceipts.find(base, settings.group(), shard, identity) : receipt;
+    }
+
+    /** A merge can leave a shard with several receipts under one key. */
+    public @Nullable Receipt findInherited(
+            ReceiptIndex index, ReceiptIndex.View view, String shard, Identity identity, Predicate<Receipt> wanted) {
+        return index.find(view, Shelf.of(shard, identity), receipts.idOf(identity), wanted);
     }
 
     /** About the most that its updates have added to the state so far: rows, messages and receipts. */

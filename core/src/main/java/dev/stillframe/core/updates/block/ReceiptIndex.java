@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,7 @@ public final class ReceiptIndex {
     }
 
     @Nullable
-    Receipt find(View view, Shelf shelf, ReceiptId id) {
+    Receipt find(View view, Shelf shelf, ReceiptId id, Predicate<Receipt> wanted) {
         OfShelf index = shelves.computeIfAbsent(shelf, _ -> new OfShelf());
         catchUp(view, shelf, index, Long.MAX_VALUE);
         HeightTable part = index.parts[partOf(id.high())];
@@ -63,7 +64,7 @@ public final class ReceiptIndex {
                 : part.search(hashOf(id.high()), low -> {
                     for (Entry row : shelf.at(view.state(), view.height() + (low - (int) view.height()))) {
                         Receipt receipt = Bundle.find(row.value(), shelf.keyed(), id);
-                        if (receipt != null) {
+                        if (receipt != null && wanted.test(receipt)) {
                             return receipt;
                         }
                     }

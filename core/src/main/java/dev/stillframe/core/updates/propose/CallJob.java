@@ -22,6 +22,7 @@ import dev.stillframe.core.updates.block.Task;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Parsed;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A client's update, from its arrival at the leader until it is in a block or refused. */
@@ -281,12 +282,19 @@ final class CallJob implements Job {
             return false;
         }
         // An upgrade may change how one text is understood, and a client may type one value in several ways.
-        if (request.idempotencyKey() != null && !receipt.fingerprint().wasTypedAs(request)) {
+        String key = request.idempotencyKey();
+        if (key != null && !receipt.fingerprint().wasTypedAs(request)) {
             Parsed call = parse(cut);
             if (call == null) {
                 return false;
             }
-            if (!receipt.fingerprint().wasUnderstoodAs(request, call.argument())) {
+            Predicate<Receipt> own = other -> other.fingerprint().wasTypedAs(request)
+                    || other.fingerprint().wasUnderstoodAs(request, call.argument());
+            if (!own.test(receipt)) {
+                Receipt inherited = cut.findInherited(request.service(), key, own);
+                if (inherited != null) {
+                    return replay(cut, inherited);
+                }
                 throw new Refusal(
                         Code.BAD_REQUEST, "this idempotency key was used for another call of " + request.service());
             }

@@ -190,6 +190,12 @@ final class Cut {
         return run.findReceipt(leading.receipts(), receipts, shard, identity);
     }
 
+    /** The same, for one of those that merged shards had under one key. */
+    @Nullable
+    Receipt findInherited(String shard, String key, Predicate<Receipt> wanted) {
+        return run.findInherited(leading.receipts(), receipts, shard, new Identity.Key(key), wanted);
+    }
+
     /** Those that held receipts when this cut began. */
     List<Shelf> shelves() {
         if (shelves == null) {

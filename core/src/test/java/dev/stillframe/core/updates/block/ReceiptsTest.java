@@ -135,7 +135,7 @@ class ReceiptsTest {
     }
 
     private @Nullable String replyTo(int key) {
-        Receipt receipt = index.find(view(), SHELF, ReceiptId.of(identity(key)));
+        Receipt receipt = index.find(view(), SHELF, ReceiptId.of(identity(key)), _ -> true);
         return receipt == null ? null : new String(((Result.Value) receipt.result()).bytes(), UTF_8);
     }
 
