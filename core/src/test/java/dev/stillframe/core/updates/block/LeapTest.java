@@ -82,7 +82,8 @@ class LeapTest {
         return index.find(
                         new ReceiptIndex.View(tip.state(), tip.height(), tip.height(), this),
                         Shelf.of("shop", attempt),
-                        ReceiptId.of(attempt))
+                        ReceiptId.of(attempt),
+                        _ -> true)
                 != null;
     }
 
