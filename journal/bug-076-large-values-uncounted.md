@@ -37,7 +37,7 @@ part of the fix.
 With 10 to 13 calls at once in the place of that script's 6, a leader still ran out of memory in two runs of eight. A heap dump
 showed 438 MiB live, of which 86 were the log entries of three earlier replies. Those were counted at a third of that: a
 checkpoint had just begun, which reset the count of logged bytes long before the log let go of them, and the snapshots counted
-only part of an entry ([bug 310](bug-310-long-arguments-fill-window.md)).
+only part of an entry ([bug 249](bug-249-long-arguments-fill-window.md)).
 
 The log now counts as what it holds, from the moment that a leader adds a block. The script then passed six runs of six with
 `CALLS=13`. `KeptEntriesTest` shows the snapshots' part. The log's part has no test: none of the simulated scenarios that were

@@ -15,3 +15,6 @@ one thing now and another then. If it served, it would lose three acknowledged u
 
 That has been tried: [bug 185](bug-185-old-disk-unfinished-file.md) was a build that served there, and it acknowledged the sixth add
 with 2. The script passes: the replica waits both times, and the group then has every update. Two votes were not run.
+
+The same holds if one replica of three is down and another restarts: its disk may be old, and the absent one all that remembers.
+[Bug 219](bug-219-old-disks-outvote-last-holder.md) shows the loss when a group goes on without it.

@@ -1,4 +1,4 @@
-# Bug 310: updates with long arguments filled the heap through the snapshots
+# Bug 249: updates with long arguments filled the heap through the snapshots
 
 Found by a developer (a model), in the heap dump that explained the rest of bug 76.
 

@@ -1,4 +1,4 @@
-# Bug 340: `==` compared identities in a static method named `equals`
+# Bug 250: `==` compared identities in a static method named `equals`
 
 The tester of the clients (a model) gave the lead, and the developer who fixed it (a model) showed it.
 
