@@ -12,8 +12,8 @@ A group with no digest counts as removed, and `[limits]` could be missing.
 
 ## Fix
 
-Every release has written `[limits]` after the digests, so a file without it is refused. One that is cut inside that table restores every
-group, with the defaults for the limits that it lacks.
+Every release has written `[limits]` after the digests, so a file without it is refused, as is one that ends inside a line. One that is cut
+between two limits restores every group, with the defaults for the limits that it lacks.
 
 ## Test
 

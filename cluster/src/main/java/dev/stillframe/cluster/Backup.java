@@ -38,14 +38,16 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
             throw new ClusterException(path + " is not a finished backup: it has no " + MANIFEST);
         }
         try {
-            Fields fields = ClusterFile.fields(Files.readString(file));
+            String text = Files.readString(file);
+            Fields fields = ClusterFile.fields(text);
             long format = fields.number("format", 1, Integer.MAX_VALUE);
             if (format > FORMAT) {
                 throw fields.wrong("format", "1 or " + FORMAT + " for this version of Stillframe");
             }
             long frame = fields.number("frame", 1, Long.MAX_VALUE);
-            if (!fields.has("limits")) {
-                throw new ClusterException("it ends before its [limits], so it may lack groups. Copy it again");
+            if (!fields.has("limits") || !text.endsWith("\n")) {
+                throw new ClusterException(
+                        "it was cut short, since it lacks its [limits] or its last line's end. Copy it again");
             }
             Fields digests = fields.table("digests");
             Topology topology = format == 1 ? ClusterFile.shape(fields) : topology(fields, digests);

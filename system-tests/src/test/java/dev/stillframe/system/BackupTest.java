@@ -162,7 +162,10 @@ class BackupTest {
 
         String manifest = Files.readString(backup.resolve("backup.toml"));
         Files.writeString(copy.resolve("backup.toml"), manifest.substring(0, manifest.indexOf("g1 = ")));
-        assertThat(Cli.run("restore", copy, "--dir", target).complaint()).contains("may lack groups");
+        assertThat(Cli.run("restore", copy, "--dir", target).complaint()).contains("cut short");
+
+        Files.writeString(copy.resolve("backup.toml"), manifest.substring(0, manifest.indexOf("steps = ") + 10));
+        assertThat(Cli.run("restore", copy, "--dir", target).complaint()).contains("cut short");
 
         Files.writeString(copy.resolve("backup.toml"), manifest);
         Files.copy(backup.resolve("g1.checkpoint"), copy.resolve("g0.checkpoint"));

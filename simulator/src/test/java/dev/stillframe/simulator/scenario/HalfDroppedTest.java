@@ -17,7 +17,11 @@ import org.junit.jupiter.api.Test;
 class HalfDroppedTest {
     private static final String SOURCE = """
             @Application(name = "shop", services = {Orders.class /*2 , Points.class, Stars.class 2*/}) class Shop {}
-            @Service(name = "orders") class Orders { @Exposed public static int one(Read cx) { return 1; } }
+            @Service(name = "orders", shards = 2) class Orders {
+                @Exposed public static void plan(Update cx, @ShardKey int member) {
+                    /*2 cx.sendAt(cx.now().plusSeconds(20), Stars::add, 1); 2*/
+                }
+            }
             /*2
             @Service(name = "points", shards = 2) class Points {
                 static final Table<Integer, Integer> HELD = Table.of("held", Integer.class, Integer.class).shardedByKey();
@@ -27,7 +31,11 @@ class HalfDroppedTest {
                     return cx.askAll(Points::own, null).get().stream().mapToInt(each -> each).sum();
                 }
             }
-            @Service(name = "stars") class Stars { @Exposed public static int one(Read cx) { return 1; } }
+            @Service(name = "stars") class Stars {
+                static final Table<Integer, Integer> SUM = Table.of("sum", Integer.class, Integer.class);
+                public static void add(Update cx, int n) { cx.put(SUM, 0, cx.get(SUM, 0).orElse(0) + n); }
+                @Exposed public static int count(Read cx) { return cx.get(SUM, 0).orElse(0); }
+            }
             2*/
             """;
     private static final byte[] FIRST = TestJars.compile(SOURCE);
@@ -43,26 +51,54 @@ class HalfDroppedTest {
             IntStream.range(0, 10)
                     .forEach(member -> stage.update(0, "points.give", member).result());
             stage.cluster.deploy(FIRST, 1);
-            stage.cluster.network().add(LinkFault.lag(Set.of(0, 1), Set.of(0, 1), 10_000));
-            Stage.Reply drop = stage.startDrop("points");
-            stage.runFor(cutAfterMs);
-            stage.cluster.machine(1).kill();
-            stage.runFor(40_000);
-            assertThat(drop.hasCome()).isTrue();
-            stage.cluster.machine(1).start();
-            stage.cluster.awaitReady();
+            interruptDrop(stage, "points", cutAfterMs);
             assertThat(stage.await(stage.startDrop("stars")).code()).isEqualTo("ok");
 
-            if (stage.cluster.tryDeploy(0, SECOND, 1) instanceof Failure refusal) {
-                assertThat(refusal.message()).contains("half deleted");
-                outcomes.add("refused");
-                assertThat(stage.await(stage.startDrop("points")).code()).isEqualTo("ok");
-                stage.cluster.deploy(SECOND, 1);
-            }
+            outcomes.add(deployOrFinish(stage, "points"));
             stage.runFor(100);
             outcomes.add(stage.read(0, "points.count", 0).outcome());
         }
 
-        assertThat(outcomes).containsOnly("10", "refused", "0");
+        assertThat(outcomes).containsOnly("taken", "refused", "10", "0");
+    }
+
+    @Test
+    void soItDoesWithItsTimers() {
+        List<String> outcomes = new ArrayList<>();
+        for (int cutAfterMs = 5; cutAfterMs < 160; cutAfterMs += 20) {
+            Stage stage = new Stage(FIRST, new Topology(2, 1), Limits.DEFAULTS, 256 << 20, 1);
+            stage.cluster.deploy(SECOND, 1);
+            IntStream.range(0, 10)
+                    .forEach(member -> stage.update(0, "orders.plan", member).result());
+            stage.cluster.deploy(FIRST, 1);
+            interruptDrop(stage, "stars", cutAfterMs);
+
+            outcomes.add(deployOrFinish(stage, "stars"));
+            stage.runFor(1_000);
+            outcomes.add(stage.read(0, "stars.count", "{}").outcome());
+        }
+
+        assertThat(outcomes).containsOnly("taken", "refused", "10", "0");
+    }
+
+    private static void interruptDrop(Stage stage, String name, int afterMs) {
+        stage.cluster.network().add(LinkFault.lag(Set.of(0, 1), Set.of(0, 1), 10_000));
+        Stage.Reply drop = stage.startDrop(name);
+        stage.runFor(afterMs);
+        stage.cluster.machine(1).kill();
+        stage.runFor(40_000);
+        assertThat(drop.hasCome()).isTrue();
+        stage.cluster.machine(1).start();
+        stage.cluster.awaitReady();
+    }
+
+    private static String deployOrFinish(Stage stage, String name) {
+        if (!(stage.cluster.tryDeploy(0, SECOND, 1) instanceof Failure refusal)) {
+            return "taken";
+        }
+        assertThat(refusal.message()).contains("stillframe drop " + name);
+        assertThat(stage.await(stage.startDrop(name)).code()).isEqualTo("ok");
+        stage.cluster.deploy(SECOND, 1);
+        return "refused";
     }
 }

@@ -1,6 +1,7 @@
 package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.state.Rows;
@@ -33,8 +34,10 @@ final class DropJob implements Job {
         if (!isReserved(cut, name)) {
             throw new Refusal(LAPSED);
         }
-        cut.add(new Item.Leave(
-                Leftovers.of(cut.run().state()).knowing(elsewhere.services()).drop(name)));
+        Leftovers marked = Leftovers.of(cut.run().state()).knowing(elsewhere.services());
+        // A service that counts as dropped loses its messages at once, so that waits for the next round.
+        cut.add(new Item.Leave(new Leftovers(marked.drop(name).tables(), marked.services())));
+        elsewhere.services().forEach(service -> Condemned.add(cut.writes(), service.name()));
         return new Answer(new byte[0]);
     }
 
@@ -53,11 +56,11 @@ final class DropJob implements Job {
                     cut.refuse(ticket, Leftovers.noneNamed(name));
                     return true;
                 }
-                cut.add(new Item.Leave(Leftovers.of(state).drop(name)));
             } else if (!isReserved(cut, name)) {
                 cut.refuse(ticket, LAPSED);
                 return true;
             }
+            cut.add(new Item.Leave(Leftovers.of(state).drop(name)));
             begun = true;
             cut.whenDiscarded(() -> begun = false);
         }
@@ -92,6 +95,7 @@ final class DropJob implements Job {
                 return late;
             }
         }
+        Condemned.remove(cut.writes(), name);
         cut.reply(ticket, new Answer(new byte[0]));
         return true;
     }

@@ -9,6 +9,7 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.LeftKeys;
 import dev.stillframe.core.group.catalog.Leftovers;
@@ -120,6 +121,10 @@ final class Review {
             }
         }
         for (ServiceType service : next.program().services()) {
+            if (Condemned.has(state, service.name())) {
+                obstacles.add(service + ": was dropped, but not in every group; first finish with `stillframe drop "
+                        + service.name() + "`");
+            }
             var placed = Leftovers.Service.of(next.shardsOf(service));
             for (Leftovers.Service removed : leftovers.services()) {
                 boolean namesake = removed.name().equals(placed.name())

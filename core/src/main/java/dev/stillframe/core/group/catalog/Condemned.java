@@ -1,0 +1,29 @@
+package dev.stillframe.core.group.catalog;
+
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+
+/** The mark of a service whose drop this group has yet to finish, and that others may have. Each is one row of the state. */
+public final class Condemned {
+    private Condemned() {}
+
+    public static void add(WritableRows state, String service) {
+        state.put(key(service), new byte[] {1});
+    }
+
+    public static void remove(WritableRows state, String service) {
+        if (has(state, service)) {
+            state.delete(key(service));
+        }
+    }
+
+    public static boolean has(Rows state, String service) {
+        return state.get(key(service)) != null;
+    }
+
+    /** It is longer than those of {@link LeftKeys}, which end after a table's prefix. */
+    private static byte[] key(String service) {
+        return StateKeys.Space.LEFTOVERS.key().i64(0).string(service).toBytes();
+    }
+}
