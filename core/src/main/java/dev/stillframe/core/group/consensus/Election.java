@@ -275,6 +275,7 @@ final class Election {
             fruitlessCampaigns = 0;
             standInMicros = Long.MAX_VALUE;
             waiver.end();
+            member.forbearance.noteLeader(member.term(), member.nowMicros());
         }
         if (changed) {
             member.events.leaderChanged();

@@ -18,8 +18,8 @@ final class Following implements Role {
     private long loyalUntilMicros;
     private long suspectUntilMicros;
 
-    /** Until then the leader's bytes count as its heartbeat. */
-    private long trustsBytesUntilMicros;
+    /** When the leader's last append came, unless it has campaigned since. */
+    private long heardMicros = NEVER;
 
     private long round;
 
@@ -84,7 +84,7 @@ final class Following implements Role {
     /** The leader's heartbeats are behind a batch that is still arriving. It hears in turn that this replica lives. */
     void hearBytes() {
         long now = member.nowMicros();
-        if (now < trustsBytesUntilMicros && now >= suspectUntilMicros) {
+        if (heardMicros != NEVER && now >= suspectUntilMicros && member.forbearance.admit(heardMicros, now)) {
             loyalUntilMicros = Math.max(loyalUntilMicros, now + Timing.LOYALTY_MICROS + Timing.ARRIVAL_MICROS);
             postpone(Timing.ELECTION_MICROS + Timing.ARRIVAL_MICROS);
             ackDueMicros = now;
@@ -94,12 +94,12 @@ final class Following implements Role {
     /** A replica that campaigns does not lead, whatever else it is sending. */
     void hearCandidate(int candidate) {
         if (candidate == leader) {
-            trustsBytesUntilMicros = 0;
+            heardMicros = NEVER;
         }
     }
 
     void receive(Append append) {
-        trustsBytesUntilMicros = member.nowMicros() + Timing.LONGEST_ARRIVAL_MICROS;
+        heardMicros = member.nowMicros();
         round = Math.max(round, append.round());
         Slice slice = append.slice();
         if (entries.holds(slice.previousIndex(), slice.previousTerm())) {

@@ -23,6 +23,7 @@ final class RaftMember {
     final Budget budget;
     final Raft.Events events;
     final Joins joins;
+    final Forbearance forbearance = new Forbearance();
 
     private final Settings settings;
     private final Host host;

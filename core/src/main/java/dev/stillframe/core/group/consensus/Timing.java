@@ -31,7 +31,10 @@ final class Timing {
     /** What a peer is given beyond the usual while a batch of its own arrives slowly. A full link may resend after 200 ms. */
     static final long ARRIVAL_MICROS = 250_000;
 
-    /** How long after a peer's last message of consensus its bytes stand in for one. It may have changed its role since. */
+    /** How long a leader's bytes stand in for its heartbeats before another leader is tried. */
+    static final long FIRST_ARRIVAL_MICROS = 1_000_000;
+
+    /** The longest that a peer's bytes stand in for a message of consensus. It may have changed its role since. */
     static final long LONGEST_ARRIVAL_MICROS = 120_000_000;
 
     /** What a campaign is given before it is tried again. It doubles with each one that yields no leader. */
