@@ -49,7 +49,7 @@ A timer or a handler whose run was among the lost updates may run again. A read'
 acknowledged messages. Now a replica that has heard of any leader of its group, and wins with no entry of any term, leaps. `EmptiedGroupTest`
 was seen to fail before. The script passes with one replica and with three, and with `CONTROL=1`.
 
-**A lost run that runs again, and a lost token,** both show in `forced-election-repeats-lost-run`, and cannot be mended. The surviving
+**A lost run that runs again, and a lost token,** both show in `forced-election-repeats-lost-run`. The first cannot be mended, and refusing the second was not tried. The surviving
 disk holds a timer that has not run. Running it sends its message a second time, and not running it loses its rows, and nothing says
 which messages of the lost history it sent. The state that the token names exists nowhere, so a client can only go on from an older one.
 P1 covers a minority's disks, and `docs/consensus.md` lists both among the costs of a lost majority.

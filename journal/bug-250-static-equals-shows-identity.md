@@ -33,5 +33,5 @@ of 0.2.0. Both also pass with `CONTROL=1`.
 
 ## Cost
 
-A helper such as `a == b || a.equals(b)` compares unequal values twice, and pays for both. An old proof of an answer that
-depended on identity there no longer verifies, nor does one that the second comparison takes over its budget.
+It pays for all that the two values hold, so a shortcut is left alone ([bug 252](bug-252-equals-overload-over-budget.md)). An old proof of an answer that
+depended on identity there no longer verifies, nor does one that the comparison takes over its budget.

@@ -8,13 +8,17 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
+| 256 | A deployment changes a field of an enum constant that a shard key is taken from, and rows are no longer found | `Listing` reaches an initializer only from a static field that the constructor names. Found by the tester of forced elections (a model). Not tried | `enum-constant-hides-rows` |
 | 40 | The disk of a group's only replica serves alone after the group has grown, if no peer can reach it | Its files are those of an ordinary restart of a group of one. It is fixed with a peer up | `old-disk-no-peer` |
-| 24 | A group of one replica whose `data/` is replaced by its first files serves empty, and loses new messages | It elects itself before it hears another group. It is fixed for larger groups | `first-files-swallow-messages` |
-| 51 | Data of 0.1.0 is adopted with a group struck out of `cluster.toml`, if the ports are moved to match | That is a true file of a smaller cluster. To refuse it would stop every upgrade with an empty shard | `struck-out-group-with-moved-ports` |
+| 24 | A group of one replica whose `data/` is replaced by its first files serves empty, and loses new messages | It elects itself before it hears another group. It is fixed for larger groups. Having it hear another group first was not tried | `first-files-swallow-messages` |
+| 51 | Data of 0.1.0 is adopted with a group struck out of `cluster.toml`, if the ports are moved to match | That is a true file of a smaller cluster. Asking for `data/adopt` at every empty shard was not tried, and would add that step to honest upgrades | `struck-out-group-with-moved-ports` |
 | 56 | Behind a proxy that resends and does not list its tries, a committed update is reported as refused | A verdict covers only the last try. Doubting every proxy was tried, and caused bug 241 | `unlisted-resend-denies-commit` |
+| 254 | `deploy` takes a stricter constructor that cannot read a stored row, if it uses `==` in an overload of `equals` | The fix of bug 250 caused it: `Readability` still sees identity there. Found by the tester of the fixes to the sandbox (a model). Not tried | `deploy-check-sees-identity` |
 | 135 | A proof shows neighbouring keys, also of other services, and unsalted hashes of their values | The signed root is made of those. It needs a new hash of the whole state, which was not tried | `proof-shows-neighbours` |
 | 134 | A replaced machine's `cluster.key` opens links until it is rotated | Links do not prove a node's own key. Not tried | `replaced-machine-keeps-key` |
-| 118 | A message fails if two leaders die under it within a minute. Its callback hears of it, or it is kept | The survivors cannot tell that from a handler that ends nodes. Not tried | `two-deaths-fail-message` |
+| 257 | A forced group that has lost the moves which emptied a removed group is called healthy, while those shards are `unavailable` until the next `deploy` | By the code, the fix of bug 222 caused it: `Ownership` takes a home in a group that is gone for settled. Found by the tester of forced elections (a model). Not tried | `forced-group-homes-shard-in-removed-group` |
+| 258 | After a lost `drop` and merge, `status` advises a `drop` that cannot succeed. Its other advice works | A group that is apart takes no `drop`, which the fix of bug 220 overlooks. Found by the same tester. Not tried | `lost-drop-cannot-be-repeated` |
+| 118 | A message fails if two leaders die under it within a minute. Its callback hears of it, or it is kept | The survivors cannot tell that from a handler that ends nodes. Keeping the suspicion in the state, so that the message can wait, was not tried | `two-deaths-fail-message` |
 | 137 | If the group that decides a resharding fails at its end, the service takes no updates in other groups | It is an atomic commit. A timeout was tried, and lost an acknowledged update | `reshard-outlives-coordinator` |
 | 248 | Cheap updates behind under a second of costly ones are `overloaded` | The fix of bug 213 caused it: `Admission` prices each waiting update at the recent mean. It stays, since the overload outlasted its cause before. Found by the tester of the fixes to load (a model) | `cheap-updates-shed-behind-costly` |
 
@@ -33,8 +37,9 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 10 | After a rollback, a record that is made in an old one's place is taken for it, and gets its hidden fields |
 | 11 | A group that a node of 0.2.0 leads ignores a deployment's fence |
 | 16 | A timer that 0.2.0 set is judged by whether the running version calls `cancel` |
-| 18 | With two groups of one replica, a new group's fast clock may stay ahead |
+| 18 | A read's `cx.now()` may show a leap in another group's stamps, which no run could cause. With two groups of one replica, a new group's fast clock may stay ahead |
 | 23 | A restored folder that has already run, copied over data of 0.1.0, is not noticed |
+| 44 | A read takes a token of the lost history, as `forced-election-repeats-lost-run` shows. Refusing it as `bad_token` was not tried |
 | 47 | An empty disk takes the epoch of an unfinished `upgrade`, or of a command other than `group add` that 0.2.0 left unfinished |
 | 56 | A receipt from before cluster version 3 is sought only in the named shard and the first |
 | 65, 95 | An update that passes an id or the time to calls of over 250 ms can get `conflict` under load |
@@ -52,16 +57,20 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 204 | Heavy writes are mostly `overloaded` while a replica copies the state over a slow link |
 | 209 | A deployment may change the constructor of a record that a shard key is taken from. Retries are safe, but rows stay in their old shards |
 | 212 | A handler whose many slow calls take other arguments in each try never ends, and its queue waits for `skip` |
+| 220 | A lost merge is gathered in the lowest group, even if that is full |
 | 218 | A row with two spare releases holds them until another is awaited. Two large lone ones can unload each other |
 | 234 | If the deploying node dies before it takes an offer back, a version that never ran stays on record |
-| 237, 250 | Static initializers, and constructors that convert an argument, keep the old prices and the old `==`. A method at the JVM's limit of 64 KiB may no longer load |
+| 237, 250 | Static initializers, and constructors that convert an argument, keep the old prices and the old `==` |
+| 240 | A record that is staged, its row deleted, and then put back in three updates loses its hidden fields |
+| 244 | A group that was added after the deployment forgets the old release by stamps alone |
+| 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl |
 
 ## Suspected, or excused by the manual, and not yet shown
 
 | | What may happen |
 |--:|---|
 | 139 | JDK work that the budget misses restarts a majority. A cold node replies late |
-| 140 | Small stores, or returning replicas at the peak, stall under overload. Floods of large values and one hot key were tried, and did not |
+| 140 | Small stores, or returning replicas at the peak, stall under overload. One hot key did not. Beside a flood of large and wide arguments, small calls took 1.5 s and some failed (seen once, on a busy machine) |
 | 141 | Near a budget, one node refuses what another answers |
 | | A read that stays in one group, sent to a voter of it, can fail while the only reader is overloaded, since it is relayed (seen once) |
 | | A backup of 0.2.0 that 0.3.0 restored is blank to nodes of 0.2.0, and then stays stuck (seen once) |

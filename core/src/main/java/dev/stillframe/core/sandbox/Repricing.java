@@ -3,6 +3,7 @@ package dev.stillframe.core.sandbox;
 import static dev.stillframe.core.sandbox.Bytecode.callGuest;
 import static dev.stillframe.core.sandbox.Bytecode.code;
 
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
@@ -32,9 +33,18 @@ final class Repricing {
             "java/util/Arrays.copyOfRange([II)", "copy",
             "java/util/Arrays.stream([II)", "feed");
 
+    /** A longer method keeps the earlier prices, since the added code might take it past the JVM's limit of 64 KiB. */
+    private static final int MOST_INSTRUCTIONS = 6_000;
+
     private Repricing() {}
 
     static void apply(MethodNode method) {
+        if (Arrays.stream(method.instructions.toArray())
+                        .filter(instruction -> instruction.getOpcode() >= 0)
+                        .count()
+                > MOST_INSTRUCTIONS) {
+            return;
+        }
         for (AbstractInsnNode instruction : method.instructions.toArray()) {
             if (instruction instanceof MethodInsnNode call) {
                 String price = priceOf(call);

@@ -44,8 +44,9 @@ final class Rewriter {
                 if (!Records.isGenerated(type, method)) {
                     boolean calledByJdk =
                             MethodReferences.isLambda(method) || (functional && !method.name.startsWith("<"));
+                    var comparisons = JdkCalls.comparisonsInOverloadOfEquals(method);
                     Metering.instrument(method, calledByJdk, classes, halting);
-                    JdkCalls.rewriteOverloadOfEquals(method);
+                    JdkCalls.rewriteOverloadOfEquals(method, comparisons);
                     Repricing.apply(method);
                 }
             }

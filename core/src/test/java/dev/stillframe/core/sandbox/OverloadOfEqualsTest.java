@@ -24,6 +24,16 @@ class OverloadOfEqualsTest {
             record Link(Link next) {
                 @Override public boolean equals(Object o) { return o instanceof Link l && Safe.equals(next, l.next); }
             }
+            record Town(int id, List<Town> roads) {
+                Town(int id) { this(id, new ArrayList<>()); roads.add(this); }
+                boolean equals(Town other) { return this == other || id == other.id; }
+                static boolean equals(Town a, Town b) {
+                    if (a == b) { return true; }
+                    return a != null && b != null && a.id == b.id;
+                }
+                static boolean equals(Town a, Town b, int mask) { return a != b ? (a.id & mask) == (b.id & mask) : true; }
+            }
+            static final class Wordy { static boolean equals(Object a, Object b) { if (a == b) { return true; } return false; } }
             static Link chain(int n) { return n == 0 ? null : new Link(chain(n - 1)); }
             public static boolean run(Read cx) { return %s; }
             """;
@@ -40,6 +50,11 @@ class OverloadOfEqualsTest {
             Bare.equals(null, "a")                                    # false # false
             new Money(1).equals((Object) new Money(1))                # true  # true
             new Money(1).equals((Object) new Money(2))                # false # false
+            new Town(1).equals(new Town(1))                           # true  # true
+            new Town(1).equals(new Town(2))                           # false # false
+            Town.equals(new Town(1), new Town(2))                     # false # false
+            Town.equals(new Town(1), new Town(3), 1)                  # true  # true
+            Wordy.equals(new Id(1), new Id(1))                        # true  # false
             chain(60).equals(chain(60))                               # true  # true
             chain(60).equals(chain(61))                               # false # false
             """)

@@ -68,6 +68,15 @@ class RepricingTest {
         assertThat(platform.allowance.exceeded()).isNotNull();
     }
 
+    @Test
+    void aMethodThatFillsMostOfTheJvmsLimitStillLoads() throws InvalidApplication {
+        FakeContext platform = FakeContext.of(SERVICE.formatted("n = \"a,b\".indexOf(',', n) + n;".repeat(2_000)));
+
+        platform.run("run", null);
+
+        assertThat(platform.allowance.exceeded()).isNull();
+    }
+
     /** A change here would make replicas of two releases differ. */
     @Test
     void theEarlierPricesAreUnchanged() throws InvalidApplication {
