@@ -20,6 +20,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 258 | After a lost `drop` and merge, `status` advises a `drop` that cannot succeed. Its other advice works | A group that is apart takes no `drop`, which the fix of bug 220 overlooks. Found by the same tester. Not tried | `lost-drop-cannot-be-repeated` |
 | 118 | A message fails if two leaders die under it within a minute. Its callback hears of it, or it is kept | The survivors cannot tell that from a handler that ends nodes. Keeping the suspicion in the state, so that the message can wait, was not tried | `two-deaths-fail-message` |
 | 137 | If the group that decides a resharding fails at its end, the service takes no updates in other groups | It is an atomic commit. A timeout was tried, and lost an acknowledged update | `reshard-outlives-coordinator` |
+| 259 | Under a lasting flood of costly updates, up to 2% of the refusals take 1 to 2 s | By the code, the fix of bug 213 caused it: `Admission` keeps 2 s of updates, and sheds some when the pace dips. Found by the checker of the promises (a model). Not tried | `sustained-flood-refused-late` |
 | 248 | Cheap updates behind under a second of costly ones are `overloaded` | The fix of bug 213 caused it: `Admission` prices each waiting update at the recent mean. It stays, since the overload outlasted its cause before. Found by the tester of the fixes to load (a model) | `cheap-updates-shed-behind-costly` |
 
 Under cluster version 2, which lasts until `stillframe upgrade`, bugs 6, 10, 26, 44, 48, 54, 56, 62, 63, 69, 91, 106, 116, 134, 147, 209, 231, 237 and 250
