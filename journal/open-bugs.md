@@ -9,6 +9,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
 | 256 | A deployment changes a field of an enum constant that a shard key is taken from, and rows are no longer found | `Listing` reaches an initializer only from a static field that the constructor names. Found by the tester of forced elections (a model). Not tried | `enum-constant-hides-rows` |
+| 260 | In a static or overloaded `equals`, `a == b \|\| X` compares identities, so a read can answer a read otherwise than a client | The fix of bug 252 takes it for a shortcut, which brings back that form of bug 250. Found by the tester of the last fixes (a model). Not tried | `equals-shortcut-shows-identity` |
 | 40 | The disk of a group's only replica serves alone after the group has grown, if no peer can reach it | Its files are those of an ordinary restart of a group of one. It is fixed with a peer up | `old-disk-no-peer` |
 | 24 | A group of one replica whose `data/` is replaced by its first files serves empty, and loses new messages | It elects itself before it hears another group. It is fixed for larger groups. Having it hear another group first was not tried | `first-files-swallow-messages` |
 | 51 | Data of 0.1.0 is adopted with a group struck out of `cluster.toml`, if the ports are moved to match | That is a true file of a smaller cluster. Asking for `data/adopt` at every empty shard was not tried, and would add that step to honest upgrades | `struck-out-group-with-moved-ports` |
@@ -16,6 +17,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 254 | `deploy` takes a stricter constructor that cannot read a stored row, if it uses `==` in an overload of `equals` | The fix of bug 250 caused it: `Readability` still sees identity there. Found by the tester of the fixes to the sandbox (a model). Not tried | `deploy-check-sees-identity` |
 | 135 | A proof shows neighbouring keys, also of other services, and unsalted hashes of their values | The signed root is made of those. It needs a new hash of the whole state, which was not tried | `proof-shows-neighbours` |
 | 134 | A replaced machine's `cluster.key` opens links until it is rotated | Links do not prove a node's own key. Not tried | `replaced-machine-keeps-key` |
+| 261 | A method of nearly 64 KiB with a huge `switch`, which 0.2.0 ran, cannot be loaded, so no node is ready until another jar is deployed | The fix of bug 237 caused it, and that of bug 255 counts instructions where it should count bytes. Found by the tester of the last fixes (a model). Not tried | `repriced-switch-too-long` |
 | 257 | A forced group that has lost the moves which emptied a removed group is called healthy, while those shards are `unavailable` until the next `deploy` | By the code, the fix of bug 222 caused it: `Ownership` takes a home in a group that is gone for settled. Found by the tester of forced elections (a model). Not tried | `forced-group-homes-shard-in-removed-group` |
 | 258 | After a lost `drop` and merge, `status` advises a `drop` that cannot succeed. Its other advice works | A group that is apart takes no `drop`, which the fix of bug 220 overlooks. Found by the same tester. Not tried | `lost-drop-cannot-be-repeated` |
 | 118 | A message fails if two leaders die under it within a minute. Its callback hears of it, or it is kept | The survivors cannot tell that from a handler that ends nodes. Keeping the suspicion in the state, so that the message can wait, was not tried | `two-deaths-fail-message` |
@@ -64,7 +66,8 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 237, 250 | Static initializers, and constructors that convert an argument, keep the old prices and the old `==` |
 | 240 | A record that is staged, its row deleted, and then put back in three updates loses its hidden fields |
 | 244 | A group that was added after the deployment forgets the old release by stamps alone |
-| 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl |
+| 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl. Where all links are slow, large writes cost elections |
+| 253 | `status` does not name the unfinished drop of a service that has no rows (seen once) |
 
 ## Suspected, or excused by the manual, and not yet shown
 
