@@ -14,6 +14,17 @@
   - Old keys can still sign frames from before their end, and the smallest majority since is enough. Offline, nothing tells that from an old proof.
   - Keys get no end under cluster version 2, or from a `replace` while no node is ready or leads, until the next such command. A verifier with an
     older `cluster.toml` knows of none.
-  - **A replaced machine's `cluster.key` still works** until `rotate cluster-key` (`replaced-machine-keeps-key`, whose control rotates). `replace` cannot
-    rotate, since that needs every node up, and files copied to every host. Links would have to prove the node's own signing key, which was not tried.
 - **Cost.** `replace`, `replicas` and removals take 2 s longer. `cluster.toml` has a line for each key that has left.
+
+## The replaced machine's `cluster.key`
+
+- **Cause.** A link asked for `cluster.key` and any certificate of the authority. Who the peer was, and of which generation, was its own word.
+- **Fix.** A certificate names its node's generation (`Holder`). From cluster version 3 a node checks that against its own roster before it
+  believes anything that the peer says. So the old machine's keys open no link, as that node, as its successor or as another. `rotate` also
+  refuses a folder from before a `replace`. Without TLS every node is on loopback, and there is no other machine.
+- **Test.** `LinksTest.onlyTheLatestHolderOfASeatsCertificateIsHeard`, three of whose cases were seen to fail without the check, as did
+  `replaced-machine-keeps-key`. That script was replaced: it gave a member's own folder the old `cluster.key`, which every member has, so only a
+  rotation could pass it. It now uses all of the old machine's keys. `upgrade-after-replace` covers a successor that 0.2.0 certified.
+  Two TLS tests of `LinksTest` gave both ends one certificate, and now give each its own.
+- **What remains.** A node that has not heard of the replacement cannot know of it. Clients believe the old certificate until `rotate authority`.
+- **Cost.** `upgrade` refuses until a node that 0.2.0 put in another's place has a new certificate. A node with another's `tls.pem` does not start.

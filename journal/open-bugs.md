@@ -16,7 +16,6 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 56 | Behind a proxy that resends and does not list its tries, a committed update is reported as refused | A verdict covers only the last try. Doubting every proxy was tried, and caused bug 241 | `unlisted-resend-denies-commit` |
 | 254 | `deploy` takes a stricter constructor that cannot read a stored row, if it uses `==` in an overload of `equals` | The fix of bug 250 caused it: `Readability` still sees identity there. Found by the tester of the fixes to the sandbox (a model). Not tried | `deploy-check-sees-identity` |
 | 135 | A proof shows neighbouring keys, also of other services, and unsalted hashes of their values | The signed root is made of those. It needs a new hash of the whole state, which was not tried | `proof-shows-neighbours` |
-| 134 | A replaced machine's `cluster.key` opens links until it is rotated | Links do not prove a node's own key. Not tried | `replaced-machine-keeps-key` |
 | 261 | A method of nearly 64 KiB with a huge `switch`, which 0.2.0 ran, cannot be loaded, so no node is ready until another jar is deployed | The fix of bug 237 caused it, and that of bug 255 counts instructions where it should count bytes. Found by the tester of the last fixes (a model). Not tried | `repriced-switch-too-long` |
 | 257 | A forced group that has lost the moves which emptied a removed group is called healthy, while those shards are `unavailable` until the next `deploy` | By the code, the fix of bug 222 caused it: `Ownership` takes a home in a group that is gone for settled. Found by the tester of forced elections (a model). Not tried | `forced-group-homes-shard-in-removed-group` |
 | 258 | After a lost `drop` and merge, `status` advises a `drop` that cannot succeed. Its other advice works | A group that is apart takes no `drop`, which the fix of bug 220 overlooks. Found by the same tester. Not tried | `lost-drop-cannot-be-repeated` |

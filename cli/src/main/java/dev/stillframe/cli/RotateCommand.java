@@ -28,7 +28,10 @@ final class RotateCommand {
 
     @Command(name = "certificates", description = "Gives each node a new TLS key, from the same authority.")
     void certificates(
-            @Option(names = "--renamed", description = "Only where a host or a name was edited. No node need be up.")
+            @Option(
+                            names = "--renamed",
+                            description =
+                                    "Only those that lack a host, a name or the node's generation. No node need be up.")
                     boolean renamed,
             @Mixin ClusterOption cluster,
             @Mixin WaitOption wait) {

@@ -98,7 +98,7 @@ final class Authority {
                         Member.literal(host) == null ? GeneralName.dNSName : GeneralName.iPAddress, host))
                 .toArray(GeneralName[]::new);
         var purposes = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-        String issued = sign(draft(new X500Name("CN=" + folder.member().id()), nodeKeys.getPublic(), edition)
+        String issued = sign(draft(Holder.subjectOf(folder.member()), nodeKeys.getPublic(), edition)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))

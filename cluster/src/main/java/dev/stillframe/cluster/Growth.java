@@ -191,9 +191,24 @@ public final class Growth implements AutoCloseable {
             require(
                     Version.runsUnder(next),
                     "this is Stillframe " + Version.release() + ". Use the new release's command");
+            requireCertifiedGenerations(nodes);
         }
         change(UPGRADE, Newcomers.BESIDE_THE_REST, () -> NextEpoch.upgrade(topology()));
         return true;
+    }
+
+    /** From cluster version 3, peers would take such a node for the machine whose place it took. */
+    private void requireCertifiedGenerations(List<NodeStatus> nodes) {
+        List<String> lacking = nodes.stream()
+                .filter(node -> config().tls()
+                        && node.certifiedGeneration() < node.member().generation())
+                .map(node -> node.member().id())
+                .toList();
+        require(
+                lacking.isEmpty(),
+                "these nodes took another machine's place, and their certificates do not say so: " + Watch.some(lacking)
+                        + ". Run `stillframe rotate certificates --renamed` where their folders are, copy the folders"
+                        + " to their hosts, and run this again");
     }
 
     /** Takes every group to this many replicas, from wherever an earlier try has left them. */

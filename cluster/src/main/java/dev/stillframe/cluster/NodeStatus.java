@@ -104,6 +104,11 @@ public record NodeStatus(Member member, JsonNode json) {
                 && gauges.path("links_to_renew").asLong() == 0;
     }
 
+    /** As its certificate has it, or 0 without TLS. */
+    int certifiedGeneration() {
+        return json.path("gauges").path("certified_generation").asInt();
+    }
+
     public long term() {
         return json.path("term").asLong();
     }

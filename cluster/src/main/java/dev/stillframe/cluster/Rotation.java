@@ -48,7 +48,7 @@ public final class Rotation {
     }
 
     /**
-     * Issues a certificate to each node whose folder is here, and whose own lacks its host or one of the cluster's names.
+     * Issues a certificate to each node whose folder is here, and whose own lacks its host, its generation or one of the cluster's names.
      * It ends trust in none, so no node need be up. Returns those nodes.
      */
     public static List<String> renamedCertificates(ClusterFolder folder) {
@@ -72,7 +72,8 @@ public final class Rotation {
 
     private static boolean lacksAName(NodeFolder node) throws GeneralSecurityException {
         X509Certificate certificate = PemFile.certificate(node.tlsCertificate());
-        boolean covered = CertifiedNames.cover(certificate, node.member().host());
+        boolean covered = CertifiedNames.cover(certificate, node.member().host())
+                && Holder.of(certificate).holds(node.member());
         for (String name : node.config().names()) {
             covered &= CertifiedNames.cover(certificate, name);
         }
@@ -225,7 +226,8 @@ public final class Rotation {
     }
 
     private NodeStatus requireSameNodes(NodeStatus node) {
-        if (node.epoch() > folder.config().topology().epoch()) {
+        if (node.epoch() > folder.config().topology().epoch()
+                || node.certifiedGeneration() > node.member().generation()) {
             throw new ClusterException("the cluster's nodes have changed. Run this again with the latest cluster.toml");
         }
         return node;

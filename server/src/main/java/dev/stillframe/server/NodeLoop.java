@@ -367,6 +367,7 @@ final class NodeLoop {
         gauges.putAll(lanes.gauges());
         gauges.put("stuck_threads", stalls.threads());
         gauges.put("keys_fingerprint", nodeKeys.fingerprint());
+        gauges.put("certified_generation", (long) nodeKeys.tls().certifiedGeneration());
         gauges.put("stalls", stalls.total());
         return gauges;
     }

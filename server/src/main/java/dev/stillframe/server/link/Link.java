@@ -1,7 +1,9 @@
 package dev.stillframe.server.link;
 
+import dev.stillframe.cluster.Holder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.server.net.Tls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -40,6 +42,9 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
         /** This node's roster: the same array for as long as it stays the same. */
         byte[] notice();
 
+        /** Throws to close the link unless the holder of the peer's certificate may be this node. */
+        default void certified(int node, Holder holder) {}
+
         /** Takes the peer's roster, or throws to close the link. */
         void noticed(int node, byte[] notice);
 
@@ -61,6 +66,9 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
     private final Consumer<ByteBuf> taker = this::take;
     private @Nullable Records records;
     private byte @Nullable [] told;
+
+    /** Whose certificate the peer has shown, under TLS. */
+    private @Nullable Holder holder;
 
     /** False while all goes straight to the socket. Asking Netty's queue costs several misses of the cache. */
     private boolean mayHaveBacklog = true;
@@ -278,6 +286,7 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
         if (!handshake.isDone()) {
             handshake.receive(Arrays.copyOf(bytes, length), this::send);
             if (handshake.isDone()) {
+                holder = Tls.peerOf(channel);
                 told = listener.notice();
                 tell(fingerprintOf(told));
             }
@@ -298,12 +307,17 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
             close(null);
             return;
         }
-        if (notice[0] != FINGERPRINT) {
-            listener.noticed(peer(), notice);
-        } else if (!Arrays.equals(notice, fingerprintOf(listener.notice()))) {
+        if (notice[0] == FINGERPRINT && !Arrays.equals(notice, fingerprintOf(listener.notice()))) {
             told = null;
             tellRoster();
             return;
+        }
+        // No sooner, since a machine that has been ousted learns of it from the roster.
+        if (holder != null) {
+            listener.certified(peer(), holder);
+        }
+        if (notice[0] != FINGERPRINT) {
+            listener.noticed(peer(), notice);
         }
         if (!established && !closed) {
             tellRoster();

@@ -2,9 +2,12 @@ package dev.stillframe.server.net;
 
 import dev.stillframe.cluster.CertifiedNames;
 import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.Holder;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.PemFile;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.wire.MalformedException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ClientAuth;
@@ -20,11 +23,22 @@ import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** Puts TLS 1.3 on a node's connections, if its cluster uses it. */
 public sealed interface Tls {
     static Tls of(NodeFolder folder) {
         return folder.config().tls() ? On.load(folder) : new Off();
+    }
+
+    /** Whose certificate the peer of a link has shown, or null without TLS. */
+    static @Nullable Holder peerOf(Channel channel) {
+        SslHandler handler = channel.pipeline().get(SslHandler.class);
+        try {
+            return handler == null ? null : Holder.of(Trust.certificateOf(handler));
+        } catch (SSLException e) {
+            throw new MalformedException("it has shown no certificate");
+        }
     }
 
     String name();
@@ -40,6 +54,11 @@ public sealed interface Tls {
     /** Whether a peer that the earlier one let in might now be refused. */
     default boolean trustsLessThan(Tls earlier) {
         return false;
+    }
+
+    /** How many machines had held this node's place before it, as its certificate says. */
+    default int certifiedGeneration() {
+        return 0;
     }
 
     /** It will make no more links. Those that it has made go on. */
@@ -62,6 +81,11 @@ public sealed interface Tls {
         @Override
         public String name() {
             return tls.name();
+        }
+
+        @Override
+        public int certifiedGeneration() {
+            return tls.certifiedGeneration();
         }
 
         @Override
@@ -89,8 +113,16 @@ public sealed interface Tls {
     }
 
     /** BoringSSL, or the JDK's slower engine on a platform that lacks it. */
-    record On(Function<Channel, ChannelHandler> http, SslContext acceptor, SslContext dialler, Trust trust)
+    record On(
+            Function<Channel, ChannelHandler> http,
+            SslContext acceptor,
+            SslContext dialler,
+            Trust trust,
+            int certifiedGeneration)
             implements Tls {
+        private static final String REISSUE =
+                ". Run `stillframe rotate certificates --renamed`, and copy the node's folder here";
+
         private static On load(NodeFolder folder) {
             try {
                 // Given files, Netty would load all of Bouncy Castle's provider to parse them.
@@ -98,8 +130,13 @@ public sealed interface Tls {
                 X509Certificate own = PemFile.certificate(folder.tlsCertificate());
                 if (!CertifiedNames.cover(own, folder.member().host())) {
                     throw new GeneralSecurityException(
-                            "tls.pem does not name its host, " + folder.member().host()
-                                    + ". Run `stillframe rotate certificates --renamed`, and copy the node's folder here");
+                            "tls.pem does not name its host, " + folder.member().host() + REISSUE);
+                }
+                Holder holder = Holder.of(own);
+                if (!holder.id().equals(folder.member().id())
+                        || (folder.config().topology().version() >= Version.THIRD && !holder.holds(folder.member()))) {
+                    throw new GeneralSecurityException("tls.pem was issued to another machine, generation "
+                            + holder.generation() + " of " + holder.id() + REISSUE);
                 }
                 Trust trust = Trust.of(folder, own);
                 return new On(
@@ -112,7 +149,8 @@ public sealed interface Tls {
                                         .keyManager(key, own)
                                         .endpointIdentificationAlgorithm("HTTPS"),
                                 trust),
-                        trust);
+                        trust,
+                        holder.generation());
             } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
                 throw ClusterException.of("cannot load the TLS key and certificates in " + folder.path(), e);
             }

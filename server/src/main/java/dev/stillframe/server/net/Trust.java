@@ -27,13 +27,14 @@ record Trust(List<X509Certificate> authorities, int oldestEdition) {
         return oldestEdition > earlier.oldestEdition || !authorities.containsAll(earlier.authorities);
     }
 
+    static X509Certificate certificateOf(SslHandler handler) throws SSLException {
+        return (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+    }
+
     /** Fails a link whose peer's certificate has been rotated away, before anything that it sends is read. */
     void watch(SslHandler handler, Channel channel) {
         handler.handshakeFuture().addListener(done -> {
-            if (done.isSuccess()
-                    && Edition.of((X509Certificate)
-                                    handler.engine().getSession().getPeerCertificates()[0])
-                            < oldestEdition) {
+            if (done.isSuccess() && Edition.of(certificateOf(handler)) < oldestEdition) {
                 channel.pipeline().fireExceptionCaught(new SSLException("its certificate has been rotated away"));
             }
         });

@@ -1,13 +1,15 @@
 package dev.stillframe.server.link;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.Member;
-import dev.stillframe.cluster.NodeFolder;
+import dev.stillframe.cluster.Roster;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Secrets;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two nodes on real sockets, both run by the test's thread. */
@@ -119,8 +122,10 @@ class LinksTest {
 
     @Test
     void underTlsSmallBatchesKeepTheirPlaceBehindOneThatFillsTheSocket(@TempDir Path folder) {
-        tls = Tls.of(ClusterPlan.loopback(1, 1, port).withTls().create(folder).node(0));
+        ClusterFolder cluster = withTls(folder);
+        tls = Tls.of(cluster.node(0));
         Side sender = new Side(0);
+        tls = Tls.of(cluster.node(1));
         Side receiver = new Side(1);
         receiver.listen();
         sender.send(1);
@@ -149,14 +154,11 @@ class LinksTest {
     @ValueSource(booleans = {false, true})
     void aCertificateThatWasRotatedAwayIsRefusedAtEveryDial(boolean byTheDialler, @TempDir Path folder)
             throws IOException {
-        NodeFolder node =
-                ClusterPlan.loopback(1, 1, port).withTls().create(folder).node(0);
-        Tls trusting = Tls.of(node);
-        Files.writeString(node.path().resolve("tls.oldest"), "1");
-        Tls doubting = Tls.of(node);
-        tls = byTheDialler ? doubting : trusting;
+        ClusterFolder cluster = withTls(folder);
+        Files.writeString(cluster.node(byTheDialler ? 0 : 1).path().resolve("tls.oldest"), "1");
+        tls = Tls.of(cluster.node(0));
         Side sender = new Side(0);
-        tls = byTheDialler ? trusting : doubting;
+        tls = Tls.of(cluster.node(1));
         Side receiver = new Side(1);
         receiver.listen();
 
@@ -167,6 +169,43 @@ class LinksTest {
         }
 
         assertThat(receiver.batches).isEmpty();
+    }
+
+    /** It has cluster.key, and says what the rightful holder of the seat would. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0, true", "0, 1, 1, false", "0, 1, 2, false", "1, 0, 0, false"})
+    void onlyTheLatestHolderOfASeatsCertificateIsHeard(
+            int certified, int knownGeneration, int claimedGeneration, boolean heard, @TempDir Path folder) {
+        ClusterFolder cluster = withTls(folder);
+        tls = Tls.of(cluster.node(1));
+        Side receiver = new Side(1, replaced(knownGeneration));
+        tls = Tls.of(cluster.node(certified));
+        Side sender = new Side(0, replaced(claimedGeneration));
+        receiver.listen();
+
+        sender.send(1);
+        until(() -> sender.downs > 0 || !receiver.batches.isEmpty());
+
+        assertThat(receiver.batches).hasSize(heard ? 1 : 0);
+        assertThat(receiver.membership.member(0).generation()).isEqualTo(knownGeneration);
+    }
+
+    private ClusterConfig replaced(int times) {
+        Member old = config.member(0);
+        var holder = new Member(
+                0,
+                old.id(),
+                old.host(),
+                old.httpPort(),
+                old.linkPort(),
+                null,
+                old.publicKey(),
+                nCopies(times, new byte[32]));
+        return config.with(new Roster(config.topology(), List.of(holder, config.member(1))));
+    }
+
+    private ClusterFolder withTls(Path folder) {
+        return ClusterPlan.loopback(1, 2, port).withTls().create(folder);
     }
 
     @Test
@@ -326,12 +365,17 @@ class LinksTest {
     private final class Side implements Inbox {
         final List<byte[]> batches = new ArrayList<>();
         final List<Long> epochs = new ArrayList<>();
-        final Membership membership = new Membership(config, _ -> true);
+        final Membership membership;
         final int self;
         final Links links;
         int downs;
 
         Side(int self) {
+            this(self, config);
+        }
+
+        Side(int self, ClusterConfig cluster) {
+            this.membership = new Membership(cluster, _ -> true);
             this.self = self;
             this.links = linksOf(membership, self, Runnable::run, this);
         }
