@@ -14,13 +14,8 @@ and by local 0, which in a static method is the first parameter. Overloads such 
 
 ## Fix
 
-In such a method `==` is `Values.sameInEquals`, which compares values. A record's own `equals` may be built on the overload, so
-inside that comparison a further one compares only strings, numbers and other plain values, and the rest by identity. The call is
-added after metering, so the method's fixed price is that of 0.2.0. Reads have the new rule at once, and updates from cluster
-version 3.
-
-Identity still shows in such a method in static initializers, and in a record's constructor or accessor while the platform
-converts an argument, since those do not know the cluster version.
+In such a method `==` compares values ([bug 260](bug-260-equals-shortcut-shows-identity.md) has the rule). The call is added after
+metering, so the method's fixed price is that of 0.2.0. Reads have the new rule at once, and updates from cluster version 3.
 
 ## Test
 
@@ -33,5 +28,5 @@ of 0.2.0. Both also pass with `CONTROL=1`.
 
 ## Cost
 
-It pays for all that the two values hold, so a shortcut is left alone ([bug 252](bug-252-equals-overload-over-budget.md)). An old proof of an answer that
+An old proof of an answer that
 depended on identity there no longer verifies, nor does one that the comparison takes over its budget.

@@ -13,7 +13,7 @@ The fix of bug 250 made every such `==` compare values.
 
 ## Fix
 
-One that returns true at once for the same object, and leaves others to the rest of the method, compares identities again.
+It pays only as far as the first difference ([bug 260](bug-260-equals-shortcut-shows-identity.md)).
 
 ## Test
 
@@ -25,4 +25,4 @@ One that returns true at once for the same object, and leaves others to the rest
 
 ## Cost
 
-Identity shows there if the rest of the method denies that two equal values are equal.
+See bug 260.

@@ -12,7 +12,7 @@ The fix of bug 237 adds code to each such call, which took the method past the J
 
 ## Fix
 
-A method of over 6,000 instructions, once metered, keeps the earlier prices.
+A method that the added code might take past the limit keeps the earlier prices ([bug 261](bug-261-repriced-switch-too-long.md)).
 
 ## Test
 

@@ -39,15 +39,9 @@ public final class Allowance {
         return new Allowance(steps(), bytes(), builtBytes -> builtBytes <= most && room.getAsBoolean());
     }
 
-    /** Only for a run that no replica of release 0.2.0 must reproduce. See {@link Balance#hidesIdentity}. */
-    public Allowance hidingIdentity(boolean hides) {
-        balance.hidesIdentity = hides;
-        return this;
-    }
-
-    /** Only for a run that no replica of release 0.2.0 must reproduce. See {@link Balance#paysByPart}. */
-    public Allowance payingByPart(boolean pays) {
-        balance.paysByPart = pays;
+    /** For a run that a replica of release 0.2.0 may have to reproduce. See {@link Balance#olderRules}. */
+    public Allowance underOlderRules(boolean older) {
+        balance.olderRules = older;
         return this;
     }
 

@@ -13,11 +13,11 @@ public final class Balance {
     public long bytes;
     public @Nullable Resource exceeded;
 
-    /** Whether {@code ==} hides identity in an overload of {@code equals} too, which it does not in release 0.2.0. */
-    public boolean hidesIdentity;
-
-    /** Whether JDK calls pay only for the part of a value that they work on, and not for all of it as in release 0.2.0. */
-    public boolean paysByPart;
+    /**
+     * Whether the run must do and count exactly what release 0.2.0 does. There {@code ==} in a method named {@code equals} may
+     * compare identities, and a JDK call that works on a part of a value pays for all of it.
+     */
+    public boolean olderRules;
 
     /** What the codecs have built for it. */
     public final HeapAccount built;

@@ -4,7 +4,6 @@ import static dev.stillframe.core.sandbox.Bytecode.GUEST;
 import static dev.stillframe.core.sandbox.Bytecode.callGuest;
 import static dev.stillframe.core.sandbox.Bytecode.code;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.objectweb.asm.Opcodes;
@@ -62,61 +61,24 @@ final class JdkCalls {
                 when members.of(field.owner, field.name, field.desc) instanceof Treatment.Replaced replaced ->
                     field.owner = GUEST + replaced.guestClass();
                 case JumpInsnNode jump
-                when comparesReferences(jump) && !calls.isShortcutOfEquals(jump) -> calls.compare(jump, "same");
+                when comparesReferences(jump) && !calls.isShortcutOfEquals(jump) ->
+                    calls.compare(jump, "Values", "same");
                 default -> {}
             }
         }
     }
 
     /**
-     * Each {@code ==} that {@link #rewrite} has left in a method that only has the name {@code equals}, unless it is a
-     * shortcut. That must stay cheap, since the method may compare much less than its operands hold.
+     * Gives each {@code ==} that {@link #rewrite} has left to the guest class {@code Likeness}. It follows {@link Metering}, so
+     * that the method has the price that it has in release 0.2.0.
      */
-    static List<JumpInsnNode> comparisonsInOverloadOfEquals(MethodNode method) {
-        boolean overrides = (method.access & Opcodes.ACC_STATIC) == 0 && method.desc.equals("(Ljava/lang/Object;)Z");
-        List<JumpInsnNode> comparisons = new ArrayList<>();
-        if (method.name.equals("equals") && !overrides) {
-            for (AbstractInsnNode instruction : method.instructions) {
-                if (instruction instanceof JumpInsnNode jump && comparesReferences(jump) && !onlySavesWork(jump)) {
-                    comparisons.add(jump);
-                }
+    static void rewriteShortcutsOfEquals(MethodNode method) {
+        var calls = new JdkCalls(method);
+        for (AbstractInsnNode instruction : method.instructions.toArray()) {
+            if (instruction instanceof JumpInsnNode jump && comparesReferences(jump)) {
+                calls.compare(jump, "Likeness", "holds");
             }
         }
-        return comparisons;
-    }
-
-    /** Follows {@link Metering}, so that the method has the price that it has in release 0.2.0. */
-    static void rewriteOverloadOfEquals(MethodNode method, List<JumpInsnNode> comparisons) {
-        var calls = new JdkCalls(method);
-        comparisons.forEach(jump -> calls.compare(jump, "sameInEquals"));
-    }
-
-    /** As in {@code a == b || a.id == b.id}: one object is equal at once, and two are left to the rest of the method. */
-    private static boolean onlySavesWork(JumpInsnNode jump) {
-        boolean jumpsIfSame = jump.getOpcode() == Opcodes.IF_ACMPEQ;
-        return returns(jumpsIfSame ? jump.label : jump.getNext(), Opcodes.ICONST_1)
-                && !returns(jumpsIfSame ? jump.getNext() : jump.label, Opcodes.ICONST_0);
-    }
-
-    private static boolean returns(AbstractInsnNode start, int constant) {
-        AbstractInsnNode first = firstWork(start);
-        return first.getOpcode() == constant && firstWork(first.getNext()).getOpcode() == Opcodes.IRETURN;
-    }
-
-    /** Passes over labels and line numbers, and follows one {@code goto}. */
-    private static AbstractInsnNode firstWork(AbstractInsnNode start) {
-        AbstractInsnNode first = firstInstruction(start);
-        return first instanceof JumpInsnNode jump && jump.getOpcode() == Opcodes.GOTO
-                ? firstInstruction(jump.label)
-                : first;
-    }
-
-    private static AbstractInsnNode firstInstruction(AbstractInsnNode start) {
-        AbstractInsnNode node = start;
-        while (node.getOpcode() < 0) {
-            node = node.getNext();
-        }
-        return node;
     }
 
     private static boolean comparesReferences(JumpInsnNode jump) {
@@ -151,9 +113,9 @@ final class JdkCalls {
         concat.desc = Type.getMethodDescriptor(STRING, parts);
     }
 
-    private void compare(JumpInsnNode jump, String test) {
+    private void compare(JumpInsnNode jump, String guestClass, String test) {
         method.instructions.insertBefore(
-                jump, code(callGuest("Values", test, "(Ljava/lang/Object;Ljava/lang/Object;)Z")));
+                jump, code(callGuest(guestClass, test, "(Ljava/lang/Object;Ljava/lang/Object;)Z")));
         jump.setOpcode(jump.getOpcode() == Opcodes.IF_ACMPEQ ? Opcodes.IFNE : Opcodes.IFEQ);
     }
 

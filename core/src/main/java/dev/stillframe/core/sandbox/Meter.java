@@ -47,14 +47,8 @@ public final class Meter {
     /** Frames left. Service code puts its caller's value back as it returns. */
     public int frames = Integer.MAX_VALUE;
 
-    /** See {@link Balance#hidesIdentity}. */
-    public boolean hidesIdentity;
-
-    /** See {@link Balance#paysByPart}. */
-    public boolean paysByPart;
-
-    /** Set while an overload of {@code equals} compares two values for its {@code ==}. */
-    public boolean comparing;
+    /** See {@link Balance#olderRules}. */
+    public boolean olderRules;
 
     // Between runs nothing is limited, so that tests and tools can print and compare an application's values.
     private long steps = Long.MAX_VALUE;
@@ -92,8 +86,7 @@ public final class Meter {
         int outerSkips = skips;
         boolean outerHalted = halted;
         boolean outerRunning = running;
-        boolean outerHidesIdentity = hidesIdentity;
-        boolean outerPaysByPart = paysByPart;
+        boolean outerOlderRules = olderRules;
         Resource outerExceeded = exceeded;
         HeapAccount outerAccount = HeapAccount.enter(balance.built);
         steps = Math.max(0, balance.steps);
@@ -102,8 +95,7 @@ public final class Meter {
         skips = 0;
         halted = false;
         running = true;
-        hidesIdentity = balance.hidesIdentity;
-        paysByPart = balance.paysByPart;
+        olderRules = balance.olderRules;
         exceeded = null;
         try {
             Object result = entry.invoke(cx, argument, outcome);
@@ -126,8 +118,7 @@ public final class Meter {
             skips = outerSkips;
             halted = outerHalted;
             running = outerRunning;
-            hidesIdentity = outerHidesIdentity;
-            paysByPart = outerPaysByPart;
+            olderRules = outerOlderRules;
             exceeded = outerExceeded;
             HeapAccount.enter(outerAccount);
         }

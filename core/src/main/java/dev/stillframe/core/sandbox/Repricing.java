@@ -3,11 +3,12 @@ package dev.stillframe.core.sandbox;
 import static dev.stillframe.core.sandbox.Bytecode.callGuest;
 import static dev.stillframe.core.sandbox.Bytecode.code;
 
-import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.CodeSizeEvaluator;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.JumpInsnNode;
@@ -17,7 +18,7 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Lets a JDK call that works on a part of its operand pay for that part, in the place of its {@link Charge}s. It follows
- * {@link Metering}, so that a run without {@link Balance#paysByPart} counts exactly what release 0.2.0 counts.
+ * {@link Metering}, so that a run under {@link Balance#olderRules} counts exactly what release 0.2.0 counts.
  */
 final class Repricing {
     /** The price of each call, as a method of the guest class {@code Parts} that takes the call's operands. */
@@ -33,26 +34,30 @@ final class Repricing {
             "java/util/Arrays.copyOfRange([II)", "copy",
             "java/util/Arrays.stream([II)", "feed");
 
-    /** A longer method keeps the earlier prices, since the added code might take it past the JVM's limit of 64 KiB. */
-    private static final int MOST_INSTRUCTIONS = 6_000;
+    /** The JVM's limit on a method. One that the added code might take past it keeps the earlier prices. */
+    private static final int MOST_METHOD_BYTES = 0xFFFF;
+
+    /** Two calls, two far jumps and three wide loads. */
+    private static final int MOST_ADDED_BYTES = 2 * 3 + 8 + 5 + 3 * 4;
 
     private Repricing() {}
 
     static void apply(MethodNode method) {
-        if (Arrays.stream(method.instructions.toArray())
-                        .filter(instruction -> instruction.getOpcode() >= 0)
-                        .count()
-                > MOST_INSTRUCTIONS) {
-            return;
-        }
-        for (AbstractInsnNode instruction : method.instructions.toArray()) {
+        Map<MethodInsnNode, String> prices = new LinkedHashMap<>();
+        for (AbstractInsnNode instruction : method.instructions) {
             if (instruction instanceof MethodInsnNode call) {
-                String price = priceOf(call);
-                if (price != null) {
-                    reprice(method, call, price);
-                }
+                prices.computeIfAbsent(call, Repricing::priceOf);
             }
         }
+        if (!prices.isEmpty() && mostBytesOf(method) + prices.size() * MOST_ADDED_BYTES <= MOST_METHOD_BYTES) {
+            prices.forEach((call, price) -> reprice(method, call, price));
+        }
+    }
+
+    private static int mostBytesOf(MethodNode method) {
+        var size = new CodeSizeEvaluator(null);
+        method.instructions.accept(size);
+        return size.getMaxSize();
     }
 
     private static @Nullable String priceOf(MethodInsnNode call) {

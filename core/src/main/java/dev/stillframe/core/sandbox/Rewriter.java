@@ -44,9 +44,8 @@ final class Rewriter {
                 if (!Records.isGenerated(type, method)) {
                     boolean calledByJdk =
                             MethodReferences.isLambda(method) || (functional && !method.name.startsWith("<"));
-                    var comparisons = JdkCalls.comparisonsInOverloadOfEquals(method);
                     Metering.instrument(method, calledByJdk, classes, halting);
-                    JdkCalls.rewriteOverloadOfEquals(method, comparisons);
+                    JdkCalls.rewriteShortcutsOfEquals(method);
                     Repricing.apply(method);
                 }
             }

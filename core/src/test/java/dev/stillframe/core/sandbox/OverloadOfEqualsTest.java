@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** {@code ==} hides identity in a method that only has the name {@code equals}. */
+/** {@code ==} hides identity also in a method named {@code equals}. */
 class OverloadOfEqualsTest {
     private static final String SERVICE = """
             static final class Bare { static boolean equals(Object a, Object b) { return a == b; } }
@@ -34,6 +34,20 @@ class OverloadOfEqualsTest {
                 static boolean equals(Town a, Town b, int mask) { return a != b ? (a.id & mask) == (b.id & mask) : true; }
             }
             static final class Wordy { static boolean equals(Object a, Object b) { if (a == b) { return true; } return false; } }
+            static final class Wild { static boolean equals(Object a, Object b) { return a == b || "*".equals(b); } }
+            record Token(int n) { @Override public boolean equals(Object o) { return this == o; } }
+            record Ring(int id, List<Ring> next) { boolean equals(Ring other) { return this == other || id == other.id; } }
+            static Ring ring() { var next = new ArrayList<Ring>(); next.add(new Ring(1, Collections.unmodifiableList(next))); return next.get(0); }
+            record Order(List<Id> lines, String note, int id) { boolean equals(Order other) { return this == other || id == other.id; } }
+            static boolean twins() {
+                var orders = new ArrayList<Order>();
+                for (int i = 0; i < 400; i++) orders.add(new Order(Stream.generate(() -> new Id(1)).limit(200).toList(), "x".repeat(9000) + i, i));
+                int found = 0;
+                for (Order a : orders) for (Order b : orders) if (a.equals(b)) found++;
+                return found == 400;
+            }
+            record Node(int id, Node next) { boolean equals(Node other) { return this == other || id == other.id; } }
+            static Node nodes() { Node node = null; for (int i = 0; i < 5000; i++) node = new Node(i, node); return node; }
             static Link chain(int n) { return n == 0 ? null : new Link(chain(n - 1)); }
             public static boolean run(Read cx) { return %s; }
             """;
@@ -55,6 +69,21 @@ class OverloadOfEqualsTest {
             Town.equals(new Town(1), new Town(2))                     # false # false
             Town.equals(new Town(1), new Town(3), 1)                  # true  # true
             Wordy.equals(new Id(1), new Id(1))                        # true  # false
+            Wild.equals(new String("a"), "a")                         # true  # false
+            Wild.equals(100_000, 100_000)                             # true  # false
+            Wild.equals(Map.of(1, List.of(new Id(1))), Map.of(1, List.of(new Id(1)))) # true # false
+            Wild.equals(Map.of(1, List.of(new Id(1))), Map.of(1, List.of(new Id(2)))) # false # false
+            Wild.equals(Map.of(1, 1), Map.of(2, 1))                   # false # false
+            Wild.equals(List.of(1), List.of(1, 2))                    # false # false
+            Wild.equals(List.of(1), Set.of(1))                        # false # false
+            Wild.equals(List.of(1), new ArrayList<>(List.of(1)))      # false # false
+            Wild.equals(Optional.of(1000), Optional.of(1000))         # true  # false
+            Wild.equals(new Id(1), new Token(1))                      # false # false
+            new Token(1).equals((Object) new Token(1))                # true  # false
+            new Token(1).equals((Object) new Token(2))                # false # false
+            ring().equals(ring())                                     # true  # true
+            nodes().equals(nodes())                                   # true  # true
+            twins()                                                   # true  # true
             chain(60).equals(chain(60))                               # true  # true
             chain(60).equals(chain(61))                               # false # false
             """)
@@ -62,15 +91,16 @@ class OverloadOfEqualsTest {
             throws InvalidApplication {
         FakeContext platform = FakeContext.of(SERVICE.formatted(test));
 
-        assertThat(platform.run("run", null)).isEqualTo(earlier);
-        platform.allowance.hidingIdentity(true);
         assertThat(platform.run("run", null)).isEqualTo(now);
+        platform.allowance.underOlderRules(true);
+        assertThat(platform.run("run", null)).isEqualTo(earlier);
     }
 
     /** The steps are those of the code as release 0.2.0 rewrites it. */
     @Test
     void itsPriceIsUnchanged() throws InvalidApplication {
         FakeContext platform = FakeContext.of(SERVICE.formatted("Bare.equals(1, 2) || Safe.equals(1, 2)"));
+        platform.allowance.underOlderRules(true);
 
         platform.run("run", null);
 

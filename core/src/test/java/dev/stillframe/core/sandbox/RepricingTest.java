@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.FakeContext;
 import dev.stillframe.core.app.InvalidApplication;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,10 +39,11 @@ class RepricingTest {
     void littleWorkCostsLittle(String body, int answer) throws InvalidApplication {
         FakeContext platform = FakeContext.of(SERVICE.formatted(body));
 
+        platform.allowance.underOlderRules(true);
         platform.run("run", null);
         assertThat(platform.allowance.exceeded()).isNotNull();
 
-        platform.allowance.payingByPart(true);
+        platform.allowance.underOlderRules(false);
         assertThat(platform.run("run", null)).isEqualTo(answer);
     }
 
@@ -61,7 +64,6 @@ class RepricingTest {
             })
     void muchWorkIsStillStopped(String body) throws InvalidApplication {
         FakeContext platform = FakeContext.of(SERVICE.formatted(body));
-        platform.allowance.payingByPart(true);
 
         platform.run("run", null);
 
@@ -77,6 +79,17 @@ class RepricingTest {
         assertThat(platform.allowance.exceeded()).isNull();
     }
 
+    @Test
+    void soDoesOneThatFillsItWithFewInstructions() throws InvalidApplication {
+        String cases = IntStream.range(0, 7_100)
+                .mapToObj(n -> "case " + n * 1_000 + ":")
+                .collect(Collectors.joining());
+        FakeContext platform = FakeContext.of(SERVICE.formatted("switch (n - 1) { " + cases + " return -2; default: }"
+                + "n = \"a,b\".indexOf(',', n) + 1;".repeat(250)));
+
+        assertThat(platform.run("run", null)).isEqualTo(0);
+    }
+
     /** A change here would make replicas of two releases differ. */
     @Test
     void theEarlierPricesAreUnchanged() throws InvalidApplication {
@@ -87,6 +100,7 @@ class RepricingTest {
                     Arrays.stream(Arrays.copyOfRange(new int[99], 9, 29), 1, 5).sum();
                 }
                 """));
+        platform.allowance.underOlderRules(true);
 
         platform.run("run", null);
 

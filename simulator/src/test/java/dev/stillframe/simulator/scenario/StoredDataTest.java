@@ -1,6 +1,7 @@
 package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
@@ -34,6 +35,19 @@ class StoredDataTest {
         stage.update(0, "users.renew", "{\"id\": 99999}").result();
         stage.cluster.deploy(shop(BASIC), 1);
         stage.assertUnharmed();
+    }
+
+    @Test
+    void aConstructorIsTriedAsItWillRun() {
+        String user = """
+                record User(int id, Long from, Long to) { User { %s } static boolean equals(Long a, Long b) { return a == b; } }
+                """;
+        var own = new Stage(shop(user.formatted("")), 2);
+        own.update(0, "users.put", "{'id': 1, 'from': 5000, 'to': 5000}").result();
+        byte[] stricter =
+                shop(user.formatted("if (from != null && equals(from, to)) throw new Rejected(\"to itself\");"));
+
+        assertThatThrownBy(() -> own.cluster.deploy(stricter, 1)).hasMessageContaining("to itself");
     }
 
     @Test

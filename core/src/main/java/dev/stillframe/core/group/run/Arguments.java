@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.run;
 
+import dev.stillframe.core.app.Allowance;
 import dev.stillframe.core.app.OverBudget;
 import dev.stillframe.core.app.RowList;
 import dev.stillframe.core.app.ServiceMethod;
@@ -90,8 +91,15 @@ public final class Arguments {
     /** Runs codecs, which run the constructors and accessors of a service's records, under a request's limits. */
     public static <T extends @Nullable Object> T convert(Shard shard, Limits limits, Code ifInvalid, Supplier<T> work)
             throws Refusal {
+        return convert(shard, limits, false, ifInvalid, work);
+    }
+
+    /** The same, where a replica of release 0.2.0 may have to come to the same result. */
+    public static <T extends @Nullable Object> T convert(
+            Shard shard, Limits limits, boolean olderRules, Code ifInvalid, Supplier<T> work) throws Refusal {
         try {
-            return shard.program().metered(Budget.of(limits).allowance().within(DecodingRoom::suffices), work);
+            Allowance allowance = Budget.of(limits).allowance().within(DecodingRoom::suffices);
+            return shard.program().metered(allowance.underOlderRules(olderRules), work);
         } catch (OverBudget e) {
             throw new Refusal(Budget.over(e.exceeded(), limits, "a record of " + shard.name()));
         } catch (UnknownNameException e) {

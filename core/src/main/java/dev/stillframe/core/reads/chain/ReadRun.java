@@ -50,8 +50,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
     private final ChainState chain;
     private final CallTree tree;
     private final int depth;
-    private final Allowance allowance =
-            new Allowance(0, 0, _ -> hold(0, false)).hidingIdentity(true).payingByPart(true);
+    private final Allowance allowance = new Allowance(0, 0, _ -> hold(0, false));
     private @Nullable ReadRun inner;
 
     // The rest is of the run that is under way.
@@ -359,7 +358,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
             if (own == null) {
                 return cast(codec.isShareable() ? callee.value : codec.isolate(callee.value));
             }
-            Allowance apart = Budget.of(host.limits).allowance().hidingIdentity(true);
+            Allowance apart = Budget.of(host.limits).allowance();
             return cast(own.fromBytes(callee.shard.program().metered(apart, () -> codec.toBytes(callee.value))));
         } catch (VirtualMachineError e) {
             // The meter makes this over_budget.

@@ -13,7 +13,7 @@ public final class Parts {
     private Parts() {}
 
     public static boolean arePriced() {
-        return Meter.current().paysByPart;
+        return !Meter.current().olderRules;
     }
 
     public static void resize(@Nullable StringBuilder text, int length) {

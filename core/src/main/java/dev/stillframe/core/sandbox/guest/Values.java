@@ -55,27 +55,6 @@ public final class Values {
         return first == second;
     }
 
-    /**
-     * {@link #same} in an overload of {@code equals}. A record's own {@code equals} may call that overload, whose {@code ==}
-     * is then only a shortcut, and must not call {@code equals} again.
-     */
-    @SuppressWarnings("ReferenceEquality")
-    public static boolean sameInEquals(@Nullable Object first, @Nullable Object second) {
-        Meter meter = Meter.current();
-        if (first == second || first == null || second == null || !meter.hidesIdentity) {
-            return first == second;
-        }
-        if (meter.comparing) {
-            return isPlain(first) && same(first, second);
-        }
-        meter.comparing = true;
-        try {
-            return same(first, second);
-        } finally {
-            meter.comparing = false;
-        }
-    }
-
     public static int hashCode(Object receiver) {
         return hashOf(Objects.requireNonNull(receiver));
     }
@@ -253,7 +232,7 @@ public final class Values {
     }
 
     /** The platform shares or copies such a collection as it likes. One that can change is never shared. */
-    private static boolean isReadOnly(@Nullable Object value) {
+    static boolean isReadOnly(@Nullable Object value) {
         return (value instanceof Collection || value instanceof Map) && READ_ONLY.get(value.getClass());
     }
 

@@ -217,7 +217,7 @@ public final class BlockRun {
         Iterator<Result> answers = item.inputs().answers().iterator();
         try {
             return execute(
-                    Task.of(item, catalog, REPLAY_LIMITS),
+                    Task.of(item, catalog, REPLAY_LIMITS, regime()),
                     item.inputs().time(),
                     _ -> answers.hasNext() ? answers.next() : null,
                     REPLAY_LIMITS);

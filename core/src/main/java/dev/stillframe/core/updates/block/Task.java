@@ -6,9 +6,11 @@ import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.work.Subject;
 import dev.stillframe.core.runtime.call.Code;
@@ -37,7 +39,7 @@ public record Task(
     public interface Maker {
         Subject subject();
 
-        Task make(Catalog catalog, Limits limits) throws Refusal;
+        Task make(Catalog catalog, Limits limits, Regime regime) throws Refusal;
 
         default @Nullable Message message() {
             return null;
@@ -46,8 +48,8 @@ public record Task(
 
     private record CallMaker(Subject subject, String caller) implements Maker {
         @Override
-        public Task make(Catalog catalog, Limits limits) throws Refusal {
-            return of(subject.shard(), subject.method(), subject.argument(), caller, catalog, limits);
+        public Task make(Catalog catalog, Limits limits, Regime regime) throws Refusal {
+            return of(subject.shard(), subject.method(), subject.argument(), caller, catalog, limits, regime);
         }
     }
 
@@ -58,8 +60,8 @@ public record Task(
         }
 
         @Override
-        public Task make(Catalog catalog, Limits limits) throws Refusal {
-            return of(message, catalog, limits);
+        public Task make(Catalog catalog, Limits limits, Regime regime) throws Refusal {
+            return of(message, catalog, limits, regime);
         }
     }
 
@@ -78,33 +80,42 @@ public record Task(
                 message.letter().argument());
     }
 
-    static Task of(Item.Update item, Catalog catalog, Limits limits) throws Refusal {
+    static Task of(Item.Update item, Catalog catalog, Limits limits, Regime regime) throws Refusal {
         return switch (item) {
-            case Item.Call call -> of(call.shard(), call.method(), call.argument(), call.caller(), catalog, limits);
-            case Item.Delivery delivery -> of(delivery.message(), catalog, limits);
+            case Item.Call call ->
+                of(call.shard(), call.method(), call.argument(), call.caller(), catalog, limits, regime);
+            case Item.Delivery delivery -> of(delivery.message(), catalog, limits, regime);
         };
     }
 
     /** A client's update. Each run decodes the argument anew, as every replica will. */
     private static Task of(
-            String shardName, String methodName, byte[] argument, String caller, Catalog catalog, Limits limits)
+            String shardName,
+            String methodName,
+            byte[] argument,
+            String caller,
+            Catalog catalog,
+            Limits limits,
+            Regime regime)
             throws Refusal {
         Shard shard = catalog.shard(shardName);
         ServiceMethod method = shard.method(methodName, ServiceMethod.Kind.UPDATE);
         return Arguments.convert(
                 shard,
                 limits,
+                regime.version() < Version.THIRD,
                 Code.BAD_REQUEST,
                 () -> decode(shard, method, argument, new Caller.Outside(caller), null));
     }
 
-    private static Task of(Message message, Catalog catalog, Limits limits) throws Refusal {
+    private static Task of(Message message, Catalog catalog, Limits limits, Regime regime) throws Refusal {
         Letter letter = message.letter();
         Shard shard = catalog.shard(message.channel().to());
         ServiceMethod method = shard.method(letter.method(), letter.kind());
         return Arguments.convert(
                 shard,
                 limits,
+                regime.version() < Version.THIRD,
                 Code.SERVICE_ERROR,
                 () -> decode(shard, method, letter.argument(), new Caller.Inside(letter.sender()), letter));
     }

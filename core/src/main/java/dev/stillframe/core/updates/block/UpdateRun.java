@@ -88,7 +88,7 @@ final class UpdateRun extends Run implements Update {
         transaction.keyedBy(task.shardKeyHash());
         this.kept = new KeptFields(task, transaction, regime.version() >= Version.THIRD);
         this.readBack = new ReadBack(
-                shard.program(), Budget.of(limits).allowance().hidingIdentity(regime.version() >= Version.THIRD));
+                shard.program(), Budget.of(limits).allowance().underOlderRules(regime.version() < Version.THIRD));
         this.answers = answers;
         this.time = time;
         this.topology = settings.topology();
@@ -107,8 +107,7 @@ final class UpdateRun extends Run implements Update {
         Allowance allowance = Budget.of(limits)
                 .allowance()
                 .withHeap(mostBuiltBytes)
-                .hidingIdentity(regime.version() >= Version.THIRD)
-                .payingByPart(regime.version() >= Version.THIRD);
+                .underOlderRules(regime.version() < Version.THIRD);
         Result result = null;
         try {
             Object value = method.run(this, task.invocation().argument(), task.outcome(), allowance);

@@ -324,7 +324,10 @@ final class InboxJob implements Job {
     private boolean canRead(Cut cut, Message message) {
         Task.Maker maker = taskOf(leading, message);
         try {
-            var _ = cut.guarded(maker.subject(), () -> maker.make(cut.run().catalog(), node.limits()));
+            var _ = cut.guarded(
+                    maker.subject(),
+                    () -> maker.make(
+                            cut.run().catalog(), node.limits(), cut.run().regime()));
             return true;
         } catch (Refusal e) {
             return false;

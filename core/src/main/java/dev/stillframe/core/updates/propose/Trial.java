@@ -346,7 +346,7 @@ final class Trial implements Answers {
         used.clear();
         missing.clear();
         Ran ran = cut.guarded(maker.subject(), () -> {
-            Task task = maker.make(cut.run().catalog(), node.limits());
+            Task task = maker.make(cut.run().catalog(), node.limits(), cut.run().regime());
             return new Ran(task, cut.run().execute(task, time, this, node.limits()));
         });
         cut.count(ran.execution());
