@@ -62,7 +62,7 @@ public final class ServiceType {
     public boolean mayMisplaceTimerIds(boolean hasShardKey) {
         return keepsTimerIds
                 && isSharded()
-                && !(hasShardKey && tables.stream().allMatch(TableType::saysWhoseItsRowsAre));
+                && !(hasShardKey && tables.stream().allMatch(table -> table.owner() != null));
     }
 
     /** How many shards the services before it have. */

@@ -77,6 +77,25 @@ class DroppedServiceTest {
     }
 
     @Test
+    void aDropDuringAMoveLeavesNoTimerOfTheShardThatMoves() {
+        for (int afterMs = 0; afterMs < 200; afterMs += 8) {
+            stage = new Stage(FIRST, 2);
+            leaveTimers(300);
+            stage.cluster.administer(0, 0, new Command.MoveShard("orders", 1), _ -> {});
+            stage.runFor(afterMs);
+
+            String first = stage.await(stage.startDrop("points")).code();
+            stage.runFor(3_000);
+            if (!first.equals("ok")) {
+                assertThat(first).isEqualTo("unavailable");
+                assertThat(stage.await(stage.startDrop("points")).code()).isEqualTo("ok");
+            }
+
+            assertItReturnsEmpty();
+        }
+    }
+
+    @Test
     void soDoMessagesForAGroupThatHasBeenRemoved() {
         stage.cluster.deploy(SECOND, 1);
         stage.update(0, "orders.plan", 3).result();

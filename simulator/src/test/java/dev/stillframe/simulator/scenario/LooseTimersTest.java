@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whether a split may take a timer along depends on the version that set it, not on the one that runs. */
 class LooseTimersTest {
@@ -12,13 +14,14 @@ class LooseTimersTest {
     private static final String DROP = "cx.sendAt(cx.now().plusSeconds(20), Bills::lapse, id);";
     private static final String RETURN = "return cx.sendAt(cx.now().plusSeconds(20), Bills::lapse, 1);";
 
-    @Test
-    void oneFromBeforeItsTableWasDeclaredIsWaitedFor() {
-        var stage = new Stage(jar("", KEEP, "return 0;"), 1);
+    @ParameterizedTest
+    @ValueSource(strings = {"", ".perShard()"})
+    void oneFromBeforeItsTableWasDeclaredIsWaitedFor(String before) {
+        var stage = new Stage(jar(before, KEEP, "return 0;"), 1);
         stage.update(0, "bills.hold", 7).result();
         stage.cluster.deploy(jar(DECLARED, KEEP, "return 0;"), 1);
 
-        assertThat(RowOwnerTest.split(stage)).contains("before all its tables were declared");
+        assertThat(RowOwnerTest.split(stage)).contains("before all its tables had a shard key");
 
         stage.runFor(21_000);
         stage.update(0, "bills.hold", 7).result();

@@ -70,7 +70,7 @@ final class TimerCheck {
         }
         return stray.ownerHash().isEmpty()
                 ? "that were set with no shard key"
-                : "that were set before all its tables were declared";
+                : "that were set before all its tables had a shard key";
     }
 
     /** Whether a split may part it from the row that holds its id. Only of an old one must today's code be the judge. */

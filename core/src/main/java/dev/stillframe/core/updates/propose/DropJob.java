@@ -86,6 +86,11 @@ final class DropJob implements Job {
                 .findAny()
                 .orElse(null);
         if (service != null) {
+            // One can have begun only if the reservation has lapsed.
+            if (!Rearrangements.of(cut.run().state()).isEmpty()) {
+                cut.refuse(ticket, LAPSED);
+                return true;
+            }
             mail = mail != null ? mail : new DroppedMail(leading, service);
             if (!mail.advance(cut)) {
                 boolean late = ticket.deadlineAt() <= leading.node().now();

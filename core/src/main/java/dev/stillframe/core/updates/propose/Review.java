@@ -1,9 +1,6 @@
 package dev.stillframe.core.updates.propose;
 
-import dev.stillframe.core.across.message.TimerSorting;
-import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.move.Retirement;
-import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
@@ -97,19 +94,13 @@ final class Review {
 
     /** A move copies the tables that its shard had when it began, to a group that runs the same code. */
     private void checkMoves(int group) {
-        Reshard reshard = Reshard.of(state);
-        if (reshard != null && (!reshard.isDecided() || TimerSorting.of(state) != null)) {
-            obstacles.add(reshard.describe() + "; deploy when that is done");
-        }
+        Rearrangements.of(state).forEach(each -> obstacles.add(each + "; deploy when that is done"));
         for (int leaving : Retirement.groupsLeaving(state, group)) {
             if (next.shards().anyMatch(shard -> shard.group() == leaving)) {
                 obstacles.add("a new service would lie in " + Topology.groupName(leaving)
                         + "; first finish `stillframe group remove " + Topology.groupName(leaving) + "`");
             }
         }
-        Move.all(state).stream()
-                .filter(move -> move.phase() != Move.Phase.PURGING)
-                .forEach(move -> obstacles.add(move.describe() + "; deploy when that is done"));
     }
 
     private void checkLeftovers() {
