@@ -10,6 +10,8 @@ const FIRST_PATIENCE_MS = 1_000;
 const MAX_PATIENCE_MS = 5_000;
 /** A retry with less time than this would only get a healthy node blamed. */
 const MIN_RETRY_MS = 20;
+/** An attempt that takes this long to fail has stalled. */
+const STALL_MS = FIRST_PATIENCE_MS / 2;
 const FIRST_PAUSE_MS = 4;
 const MAX_PAUSE_MS = 500;
 
@@ -39,12 +41,19 @@ export async function call(sender: Sender, idempotencyKey: string | undefined, d
   let pauseMs = FIRST_PAUSE_MS;
   // Whether an attempt may have run, or may still. Only the service's own verdict can undo that.
   let inDoubt = false;
+  const stalledOn: Node[] = [];
   for (;;) {
+    const began = performance.now();
     const waitMs = Math.max(1, Math.min(Math.floor(end - performance.now()), patienceMs));
     // A table's answer cannot end inside a block, so it may take however long the link needs.
     const mostMs = sender.patient ? Number.POSITIVE_INFINITY : end - performance.now();
-    const { node, attempt } = await ask(sender, waitMs, mostMs, idempotencyKey === undefined);
-    judge(sender.nodes, node, attempt);
+    const first = sender.nodes.pickAfter(stalledOn);
+    const { node, attempt } = await ask(sender, first, waitMs, mostMs, idempotencyKey === undefined);
+    const stalled = performance.now() - began >= STALL_MS;
+    judge(sender.nodes, node, attempt, stalled);
+    if (stalled) {
+      stalledOn.push(node);
+    }
     if (attempt.kind !== "lost" && attempt.token) {
       inDoubt = false;
       sender.heard(node.url, attempt.token);
@@ -74,10 +83,10 @@ export async function call(sender: Sender, idempotencyKey: string | undefined, d
 }
 
 /** Asks one node. A read that it keeps for unusually long goes to a second too, and the first answer stands. */
-function ask({ nodes, pace, send }: Sender, waitMs: number, mostMs: number, isRead: boolean): Promise<Ended> {
+function ask(sender: Sender, node: Node, waitMs: number, mostMs: number, isRead: boolean): Promise<Ended> {
+  const { nodes, pace, send } = sender;
   const began = performance.now();
   const abandon = new AbortController();
-  const node = nodes.pick();
   const first = send(node.url, waitMs, mostMs, abandon.signal);
   return new Promise((resolve) => {
     const hedge = isRead && pace.hedgeMs < waitMs - MIN_RETRY_MS ? setTimeout(askSpare, pace.hedgeMs) : undefined;
@@ -104,13 +113,14 @@ function ask({ nodes, pace, send }: Sender, waitMs: number, mostMs: number, isRe
   });
 }
 
-function judge(nodes: Nodes, node: Node, attempt: Attempt): void {
+function judge(nodes: Nodes, node: Node, attempt: Attempt, stalled: boolean): void {
   const code = attempt.kind === "refused" ? attempt.code : undefined;
-  if (attempt.kind === "lost") {
+  const unable = code === "unavailable" || code === "outcome_unknown";
+  if (attempt.kind === "lost" || (unable && stalled)) {
     nodes.silent(node);
   } else if (code === "overloaded") {
     nodes.overloaded(node);
-  } else if (code === "unavailable" || code === "outcome_unknown") {
+  } else if (unable) {
     nodes.refused(node);
   } else {
     nodes.served(node);

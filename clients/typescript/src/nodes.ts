@@ -58,6 +58,19 @@ export class Nodes {
     return this.#given.includes(url) ? undefined : this.#cluster;
   }
 
+  /**
+   * For a call that these nodes, in this order, have kept for long and not answered. What holds up one reader may hold
+   * up all, and the same goes for the others, so the two kinds take turns.
+   */
+  pickAfter(stalled: readonly Node[]): Node {
+    const othersFirst = this.#readers.some((reader) => reader === stalled.at(-1));
+    return (
+      this.#next(othersFirst ? this.#others : this.#readers, stalled) ??
+      this.#next(othersFirst ? this.#readers : this.#others, stalled) ??
+      this.pick()
+    );
+  }
+
   /** If every node is being avoided, picks the one whose time is up soonest. */
   pick(): Node {
     const node =
@@ -70,14 +83,14 @@ export class Nodes {
 
   /** Another node that is not being avoided, if there is one. Other nodes would only pass a read on to the readers. */
   pickBeside(busy: Node): Node | undefined {
-    return this.#next(this.#readers.every((reader) => reader === busy) ? this.#others : this.#readers, busy);
+    return this.#next(this.#readers.every((reader) => reader === busy) ? this.#others : this.#readers, [busy]);
   }
 
   served(node: Node): void {
     node.penaltyMs = 0;
   }
 
-  /** A refusal is quick, so trying the node again costs little, and its penalty does not grow. */
+  /** After a quick refusal, trying the node again costs little, so its penalty does not grow. */
   refused(node: Node): void {
     this.#avoid(node, FIRST_PENALTY_MS);
   }
@@ -91,11 +104,11 @@ export class Nodes {
     this.#avoid(node, Math.max(node.penaltyMs, FIRST_PENALTY_MS));
   }
 
-  #next(line: readonly Node[], busy?: Node): Node | undefined {
+  #next(line: readonly Node[], passedOver: readonly Node[] = []): Node | undefined {
     const now = this.#clockMs();
     for (let skipped = 0; skipped < line.length; skipped++) {
       const node = line[(this.#turn + skipped) % line.length];
-      if (node && node !== busy && (node.penaltyMs === 0 || node.avoidedUntil <= now)) {
+      if (node && !passedOver.includes(node) && (node.penaltyMs === 0 || node.avoidedUntil <= now)) {
         this.#turn += skipped + 1;
         this.#avoid(node, Math.min(2 * node.penaltyMs, MAX_PENALTY_MS));
         return node;

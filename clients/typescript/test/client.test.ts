@@ -196,6 +196,23 @@ test("finds the readers, but never goes round a gateway, whose path it keeps", a
   assert.equal(voter.seen[0]?.path, "/shop/v1/read/cell-0/get");
 });
 
+test("an update that a reader has kept goes to a voter, and not to the next reader", async (t) => {
+  let cutOff = false;
+  const voter = await mockNode(t, [answer(1, "1")]);
+  const readers = await Promise.all(
+    [1, 2, 3].map(() => mockNode(t, [(response) => (cutOff ? freeze : answer(1, "2"))(response)])),
+  );
+  voter.nodes.push({ url: voter.url }, ...readers.map(({ url }) => ({ url, reader: true })));
+  const client = clientOf(voter);
+  for (let tries = 0; tries < 10_000 && readers.every((reader) => reader.seen.length === 0); tries++) {
+    await client.read("cell-0", "get");
+  }
+  cutOff = true;
+
+  assert.equal((await client.update("cell-0", "add", 1)).result, 1);
+  assert.equal(readers.flatMap((reader) => reader.seen).filter((seen) => seen.path?.includes("update")).length, 1);
+});
+
 test("a read that one node keeps is answered by another within its first attempt", async (t) => {
   const frozen = await mockNode(t, [freeze]);
   const well = await mockNode(t, [answer(1, "7")]);

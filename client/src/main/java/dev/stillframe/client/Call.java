@@ -1,6 +1,8 @@
 package dev.stillframe.client;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,9 @@ final class Call {
 
     /** A retry with less time than this would only get a healthy node blamed. */
     private static final long MIN_RETRY_MS = 20;
+
+    /** An attempt that takes this long to fail has stalled. */
+    private static final long STALL_MS = FIRST_PATIENCE_MS / 2;
 
     private static final long FIRST_PAUSE_MS = 4;
     private static final long MAX_PAUSE_MS = 500;
@@ -34,6 +39,7 @@ final class Call {
     private final Sender sender;
     private final @Nullable String idempotencyKey;
     private final long deadlineNanos;
+    private final List<Nodes.Node> stalledOn = new ArrayList<>();
     private long patienceMs = FIRST_PATIENCE_MS;
     private long pauseMs = FIRST_PAUSE_MS;
     private boolean patient;
@@ -59,7 +65,9 @@ final class Call {
 
     Attempt.Answered run() {
         while (true) {
+            long leftMs = remainingMs();
             Ended ended = attempt();
+            boolean stalled = leftMs - remainingMs() >= STALL_MS;
             Nodes.Node node = ended.node();
             Attempt.Refused failure;
             switch (ended.attempt()) {
@@ -69,8 +77,11 @@ final class Call {
                     sender.heard(node.address, answered.token());
                     return answered;
                 }
-                case Attempt.Refused refused -> failure = onRefused(node, refused);
+                case Attempt.Refused refused -> failure = onRefused(node, refused, stalled);
                 case Attempt.Lost lost -> failure = onLost(node, lost);
+            }
+            if (stalled) {
+                stalledOn.add(node);
             }
             if (failure.code() == Code.DEADLINE || failure.code() == Code.OUTCOME_UNKNOWN) {
                 patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS);
@@ -83,7 +94,7 @@ final class Call {
 
     /** Asks one node. A read that it keeps for unusually long goes to a second too, and the first answer stands. */
     private Ended attempt() {
-        Nodes.Node node = nodes.pick();
+        Nodes.Node node = nodes.pickAfter(stalledOn);
         Flight first = sender.send(node.address, Math.clamp(remainingMs(), 1, patienceMs));
         if (idempotencyKey != null) {
             return new Ended(node, await(first));
@@ -111,10 +122,16 @@ final class Call {
         return new Ended(slow, attempt);
     }
 
-    private Attempt.Refused onRefused(Nodes.Node node, Attempt.Refused refused) {
+    private Attempt.Refused onRefused(Nodes.Node node, Attempt.Refused refused, boolean stalled) {
         switch (refused.code()) {
             case OVERLOADED -> nodes.overloaded(node);
-            case UNAVAILABLE, OUTCOME_UNKNOWN -> nodes.refused(node);
+            case UNAVAILABLE, OUTCOME_UNKNOWN -> {
+                if (stalled) {
+                    nodes.stalled(node);
+                } else {
+                    nodes.refused(node);
+                }
+            }
             default -> nodes.served(node);
         }
         inDoubt |= refused.code() == Code.OUTCOME_UNKNOWN || refused.maybeResent();

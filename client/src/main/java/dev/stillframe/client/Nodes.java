@@ -84,10 +84,21 @@ final class Nodes {
         return given.contains(node.url()) ? Optional.empty() : Optional.ofNullable(cluster);
     }
 
+    /**
+     * For a call that these nodes, in this order, have kept for long and not answered. What holds up one reader may hold
+     * up all, and the same goes for the others, so the two kinds take turns.
+     */
+    synchronized Node pickAfter(List<Node> stalled) {
+        boolean othersFirst = !stalled.isEmpty() && readers.contains(stalled.getLast());
+        Node node = next(othersFirst ? others : readers, stalled);
+        node = node != null ? node : next(othersFirst ? readers : others, stalled);
+        return node != null ? node : pick();
+    }
+
     /** If every node is being avoided, picks the one whose time is up soonest. */
     synchronized Node pick() {
-        Node node = next(readers, null);
-        node = node != null ? node : next(others, null);
+        Node node = next(readers, List.of());
+        node = node != null ? node : next(others, List.of());
         if (node == null) {
             long now = nanoClock.getAsLong();
             node = known.values().stream()
@@ -100,14 +111,14 @@ final class Nodes {
 
     /** Another node that is not being avoided, if there is one. Other nodes would only pass a read on to the readers. */
     synchronized @Nullable Node pickBeside(Node busy) {
-        return next(readers.stream().allMatch(busy::equals) ? others : readers, busy);
+        return next(readers.stream().allMatch(busy::equals) ? others : readers, List.of(busy));
     }
 
     synchronized void served(Node node) {
         node.penaltyNanos = 0;
     }
 
-    /** A refusal is quick, so trying the node again costs little, and its penalty does not grow. */
+    /** After a quick refusal, trying the node again costs little, so its penalty does not grow. */
     synchronized void refused(Node node) {
         avoid(node, FIRST_PENALTY_NANOS);
     }
@@ -123,14 +134,18 @@ final class Nodes {
 
     synchronized void silent(Node node) {
         node.address.forget();
+        stalled(node);
+    }
+
+    synchronized void stalled(Node node) {
         avoid(node, Math.max(node.penaltyNanos, FIRST_PENALTY_NANOS));
     }
 
-    private @Nullable Node next(List<Node> line, @Nullable Node busy) {
+    private @Nullable Node next(List<Node> line, List<Node> passedOver) {
         long now = nanoClock.getAsLong();
         for (int skipped = 0; skipped < line.size(); skipped++) {
             Node node = line.get((int) ((turn + skipped) % line.size()));
-            if (!node.equals(busy) && (node.penaltyNanos == 0 || node.avoidedUntil - now <= 0)) {
+            if (!passedOver.contains(node) && (node.penaltyNanos == 0 || node.avoidedUntil - now <= 0)) {
                 turn += skipped + 1;
                 avoid(node, Math.min(2 * node.penaltyNanos, MAX_PENALTY_NANOS));
                 return node;

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
@@ -155,6 +156,27 @@ class StillframeClientTest {
             Thread.sleep(5);
         }
         assertThat(List.of(read(direct), read(direct))).containsOnly(2);
+    }
+
+    @Test
+    void anUpdateThatAReaderHasKeptGoesToAVoterAndNotToTheNextReader() throws IOException, InterruptedException {
+        var cutOff = new AtomicBoolean();
+        MockNode voter = node(answer(1, "1"));
+        MockNode.Step step = exchange -> (cutOff.get() ? FREEZE : answer(1, "2")).run(exchange);
+        List<MockNode> readers = List.of(node(step), node(step), node(step));
+        voter.nodes = readers.stream()
+                .map(reader -> "{\"url\":\"%s\",\"reader\":true}".formatted(reader.url()))
+                .collect(Collectors.joining(",", "[{\"url\":\"%s\"},".formatted(voter.url()), "]"));
+        StillframeClient client = client(voter.url());
+        for (int tries = 0; tries < 1_000 && read(client) == 1; tries++) {
+            Thread.sleep(5);
+        }
+        cutOff.set(true);
+
+        assertThat(client.update("cell-0", "add", 1, Integer.class).result()).isEqualTo(1);
+        assertThat(readers.stream().flatMap(reader -> reader.seen.stream()))
+                .filteredOn(seen -> seen.path().contains("update"))
+                .hasSize(1);
     }
 
     @Test
