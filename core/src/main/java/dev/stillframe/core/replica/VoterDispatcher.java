@@ -68,7 +68,12 @@ final class VoterDispatcher {
                 replication.receive(new Route(from, forward.detour()), forward);
             }
             case HELLO -> {
-                replication.clockSearch.receive(from, Hello.read(in));
+                Hello hello = Hello.read(in);
+                if (hello.asking() && topology.replicas() == 1) {
+                    // The answer lets a sole replica lead, so it must first hear whether its group has had a leader.
+                    replication.horizon.tell(from);
+                }
+                replication.clockSearch.receive(from, hello);
                 if (replication.clockSearch.isAnswered()) {
                     replication.raft.confirmEpoch();
                 }

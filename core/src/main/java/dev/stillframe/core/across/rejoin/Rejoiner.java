@@ -75,7 +75,7 @@ public final class Rejoiner {
     public void receive(int from, RejoinNote note) {
         AppliedBlock certified = ledger.certified();
         switch (note) {
-            case RejoinNote.Question question when begunAt < question.noticedAt() -> raft.standAgain();
+            case RejoinNote.Question question when begunAt < question.noticedAt() -> raft.standAgain(false);
             case RejoinNote.Question question -> {
                 if (!Setback.isUnnoticed(certified.state(), term, node.topology())) {
                     long ids = certified.header().tally().ids();
@@ -100,7 +100,7 @@ public final class Rejoiner {
 
     public void turn() {
         if (isOver()) {
-            raft.standAgain();
+            raft.standAgain(false);
             return;
         }
         if (!apart || Setback.isUnnoticed(ledger.certified().state(), term, node.topology())) {

@@ -35,6 +35,10 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
         return of(state.get(key())).unconfirmed();
     }
 
+    public static boolean runsAny(Rows state) {
+        return !of(state.get(key())).releases().isEmpty();
+    }
+
     /** Whether some changes touch this row or a jar. Those have the lowest keys of all. */
     public static boolean mayChangeIn(Changes changes) {
         Changes.Cursor first = changes.cursor();

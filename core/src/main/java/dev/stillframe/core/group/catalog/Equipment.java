@@ -74,16 +74,29 @@ public final class Equipment {
         return new Answer(Json.object(out -> out.writeBooleanField("result", true)));
     }
 
+    /** Whether they place a shard in a group. A new one takes none until it is equipped, so that group has run before. */
+    public static boolean placeShardIn(List<Entry> rows, int group) {
+        return rows.stream()
+                .filter(row -> Arrays.equals(row.key(), Deployment.key()))
+                .flatMap(row -> Deployment.of(row.value()).homes().moved().values().stream())
+                .anyMatch(home -> home.group() == group);
+    }
+
     private static void replace(WritableRows state, List<Entry> rows, Consumer<Homes> place) throws Refusal {
         if (rows.stream().anyMatch(row -> row.value().length == 0 && state.get(row.key()) == null)) {
             throw new Refusal(Code.CONFLICT, "the new group lacks a jar that the others have");
         }
-        Homes heard = Homes.of(state);
+        Deployment before = Deployment.of(state.get(Deployment.key()));
         rowsOf(state).stream()
                 .filter(old -> rows.stream().noneMatch(row -> Arrays.equals(row.key(), old.key())))
                 .forEach(old -> state.delete(old.key()));
         rows.stream().filter(row -> row.value().length > 0).forEach(row -> state.put(row.key(), row.value()));
-        place.accept(Homes.of(state).withLaterOf(heard, (_, _) -> true));
+        if (before.apart()) {
+            state.put(
+                    Deployment.key(),
+                    Deployment.of(state.get(Deployment.key())).apart(true).toBytes());
+        }
+        place.accept(Homes.of(state).withLaterOf(before.homes(), (_, _) -> true));
     }
 
     private static List<Entry> rowsOf(Rows state) {

@@ -143,9 +143,9 @@ final class Election {
     }
 
     /** Ends its term, if the group can surely elect a leader again. */
-    void standAgain() {
+    void standAgain(boolean leaps) {
         if (role instanceof Leadership leadership && leadership.isAmplyBacked()) {
-            campaign(false);
+            campaign(leaps);
         }
     }
 

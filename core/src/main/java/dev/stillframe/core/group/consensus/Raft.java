@@ -262,10 +262,14 @@ public final class Raft {
         election.force();
     }
 
-    /** As the leader, asks for the next term at once. It does nothing while too few replicas have joined to elect it. */
-    public void standAgain() {
+    /**
+     * As the leader, asks for the next term at once. It does nothing while too few replicas have joined to elect it.
+     *
+     * @param leaps whether to ask for one of the next era, as an election that may lose entries does
+     */
+    public void standAgain(boolean leaps) {
         member.readClock();
-        election.standAgain();
+        election.standAgain(leaps);
     }
 
     /** Hears that a running peer has answered. It sent its epoch first, so a sole replica need listen for no other. */

@@ -42,8 +42,13 @@ public final class Horizon {
 
     /** Passes a request on to this replica's leader, with whatever came along with it. */
     public void forward(Ask ask, int leader) {
-        node.send(leader, table.whole());
+        tell(leader);
         node.send(leader, ask);
+    }
+
+    /** Sends a peer all that this node knows of the groups' seals and leaders. */
+    public void tell(int peer) {
+        node.send(peer, table.whole());
     }
 
     /** Hears that at the monotonic time {@code atMicros}, this node's group had sealed nothing after a stamp. */

@@ -155,7 +155,7 @@ final class DeployJob implements Job {
         return true;
     }
 
-    /** Answers with the number by which this try can be abandoned. */
+    /** Answers with the number by which this try can be abandoned, and with whether the group runs any application. */
     private Answer reserve(Cut cut, Placement placement) {
         long attempt = ticket.forward().attempt().number();
         placement
@@ -171,7 +171,8 @@ final class DeployJob implements Job {
         boolean first = broughtJar && reservation(cut) == null;
         new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first)
                 .store(cut.writes());
-        return new Answer(new Encoder().i64(attempt).toBytes());
+        boolean runsAny = Deployment.runsAny(cut.run().state());
+        return new Answer(new Encoder().i64(attempt).bool(runsAny).toBytes());
     }
 
     /** Takes back what the latest try alone has brought, since it will have no second round. */

@@ -170,6 +170,11 @@ public final class Proposer {
     }
 
     public void receive(Route route, Forward forward) {
+        if (!rejoiner.isApart() && showsSecondFounding(forward.command())) {
+            // The sender tries again in the next term, which is apart.
+            raft.standAgain(true);
+            return;
+        }
         Ticket ticket =
                 new Ticket(forward, route, node.now() + Math.clamp(forward.allowedMicros(), 0, Integer.MAX_VALUE));
         long bytes = forward.command() instanceof Command.Call call ? call.bytes() : 0;
@@ -200,6 +205,17 @@ public final class Proposer {
         }
         leading.backlog().add(bytes);
         turnstile.pass(() -> add(jobFor(ticket)));
+    }
+
+    /** Whether the cluster is further than this group, as when that has been started again on a copy of its first files. */
+    private boolean showsSecondFounding(Command command) {
+        return switch (command) {
+            case Command.Activate activate -> activate.anyRuns() && !Deployment.runsAny(ledger.newestState());
+            case Command.Equip equip ->
+                (Deployment.isUnconfirmed(ledger.newestState()) || !Deployment.runsAny(ledger.newestState()))
+                        && Equipment.placeShardIn(equip.rows(), node.group());
+            default -> false;
+        };
     }
 
     /** A group that is apart may need a deployment, fewer timers or a change of the cluster's nodes to rejoin. */

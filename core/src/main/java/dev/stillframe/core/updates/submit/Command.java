@@ -45,8 +45,16 @@ public sealed interface Command {
     /** Comes before that, but only where this try's first half succeeded: elsewhere the reservation may be an earlier try's. */
     record Abandon(Release release, boolean refused, List<Long> attempts) implements Command {}
 
-    /** The second half, once every group has the jar. */
-    record Activate(Release release) implements Command {}
+    /**
+     * The second half, once every group has the jar.
+     *
+     * @param anyRuns whether some group said in the first half that it runs an application. From cluster version 3 on
+     */
+    record Activate(Release release, boolean anyRuns) implements Command {
+        public Activate(Release release) {
+            this(release, false);
+        }
+    }
 
     /** Gives a new group one of an older group's jars, or at last all of its shared rows. From cluster version 3 on. */
     record Equip(List<Entry> rows, boolean last) implements Command {}
@@ -101,11 +109,12 @@ public sealed interface Command {
     record ReshardService(String service, int shards) implements Command {}
 
     static Command read(Decoder in) {
-        return switch (in.below(22)) {
+        return switch (in.below(23)) {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
             case 1 -> new Barrier();
             case 2 -> new Install(Release.read(in), in.bytes());
             case 3 -> new Activate(Release.read(in));
+            case 22 -> new Activate(Release.read(in), true);
             case 5 -> new Messages(Triage.read(in));
             case 6 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE));
             case 20 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE), true);
@@ -149,7 +158,7 @@ public sealed interface Command {
                 install.release().write(out.u8(2));
                 out.bytes(install.jar());
             }
-            case Activate activate -> activate.release().write(out.u8(3));
+            case Activate activate -> activate.release().write(out.u8(activate.anyRuns() ? 22 : 3));
             case Equip equip ->
                 out.u8(14)
                         .list(equip.rows(), (row, to) -> to.bytes(row.key()).bytes(row.value()))

@@ -55,6 +55,9 @@ public final class Deployer {
 
     private record Checked(@Nullable Release release, String problem) {}
 
+    /** A group's answer in the first round, from cluster version 3 on. */
+    private record Reserved(long attempt, boolean runsAny) {}
+
     public static Failure noMemoryFor(byte[] jar, String who) {
         return new Failure(
                 Code.OVERLOADED,
@@ -135,20 +138,23 @@ public final class Deployer {
     private void install(List<Integer> groups, Release release, byte[] jar, Consumer<Response> done) {
         gather(groups, new Command.Install(release, jar), 0, ROUND_MICROS, (replies, installed) -> {
             List<Failure> failures = failuresAmong(replies);
+            List<Reserved> reserved = replies.values().stream()
+                    .filter(Answer.class::isInstance)
+                    .map(reply -> ((Answer) reply).json())
+                    .filter(reply -> reply.length > 0)
+                    .map(Decoder::new)
+                    .map(in -> new Reserved(in.i64(), in.bool()))
+                    .toList();
             if (failures.isEmpty()) {
-                activate(groups, release, installed, done);
+                boolean anyRuns = reserved.stream().anyMatch(Reserved::runsAny);
+                activate(groups, new Command.Activate(release, anyRuns), installed, done);
             } else if (node.topology().version() < Version.THIRD) {
                 done.accept(failures.getFirst());
             } else {
                 List<Integer> willing = groups.stream()
                         .filter(group -> replies.get(group) instanceof Answer)
                         .toList();
-                List<Long> attempts = replies.values().stream()
-                        .filter(Answer.class::isInstance)
-                        .map(reply -> ((Answer) reply).json())
-                        .filter(reply -> reply.length > 0)
-                        .map(reply -> new Decoder(reply).i64())
-                        .toList();
+                List<Long> attempts = reserved.stream().map(Reserved::attempt).toList();
                 giveUp(groups, willing, attempts, release, failures, done);
             }
         });
@@ -243,14 +249,14 @@ public final class Deployer {
         });
     }
 
-    private void activate(List<Integer> groups, Release release, long installed, Consumer<Response> done) {
+    private void activate(List<Integer> groups, Command.Activate activate, long installed, Consumer<Response> done) {
         tell(
                 groups,
-                new Command.Activate(release),
+                activate,
                 installed,
                 (failures, activated) -> done.accept(
                         failures.isEmpty()
-                                ? answer(release, activated)
+                                ? answer(activate.release(), activated)
                                 : new Failure(
                                         Code.OUTCOME_UNKNOWN,
                                         "only some groups may run the new release, so deploy again: "
