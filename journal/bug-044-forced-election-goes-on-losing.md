@@ -41,7 +41,7 @@ After such an election the group needs a leader in every other group before it s
 There is one new row, a fourth format of the deployment's row while a group is apart, and one new link message. All begin at cluster
 version 3, so a cluster that came from 0.2.0 is protected only after `stillframe upgrade`.
 
-A timer or a handler whose run was among the lost updates may run again. A read's token from the lost history is still taken.
+A timer or a handler whose run was among the lost updates may run again.
 
 ## What was left
 
@@ -49,7 +49,15 @@ A timer or a handler whose run was among the lost updates may run again. A read'
 acknowledged messages. Now a replica that has heard of any leader of its group, and wins with no entry of any term, leaps. `EmptiedGroupTest`
 was seen to fail before. The script passes with one replica and with three, and with `CONTROL=1`.
 
-**A lost run that runs again, and a lost token,** both show in `forced-election-repeats-lost-run`. The first cannot be mended, and refusing the second was not tried. The surviving
-disk holds a timer that has not run. Running it sends its message a second time, and not running it loses its rows, and nothing says
-which messages of the lost history it sent. The state that the token names exists nowhere, so a client can only go on from an older one.
-P1 covers a minority's disks, and `docs/consensus.md` lists both among the costs of a lost majority.
+**A read took a token of the lost history,** and answered without the update that the token had seen. The mark now also records the frames
+between the last block that was kept and the election (`LostTime`), in the deployment's row, which every read has for each group that it
+enters. Such a read refuses a token of those frames as `bad_token`. The group serves again only in later frames.
+`LostMajorityTest.aReadOfTheGroupRefusesATokenOfItsLostHistoryAndNoOther` was seen to fail before, and `forced-election-repeats-lost-run` now
+demands the refusal. It costs 16 bytes of that row for each such election. A token of those frames that never saw the group is refused too.
+
+A token is one frame, so it cannot say more. A client that first calls another group, or makes an update, gets a later token and is not told.
+Refusing those calls would break P8, or deny a retry its receipt. Nor is a group checked that only a call which has moved to another node enters.
+
+**A lost run that runs again** shows in the same script, and cannot be mended. The surviving disk holds a timer that has not run. Running it
+sends its message a second time, and not running it loses its rows, and nothing says which messages of the lost history it sent.
+P1 covers a minority's disks, and `docs/consensus.md` lists it among the costs of a lost majority.

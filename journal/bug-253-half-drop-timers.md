@@ -13,11 +13,11 @@ The round of bug 224 marked the service as dropped, which at once discards its m
 ## Fix
 
 That round leaves a mark that only keeps the service out (`Condemned`). It counts as dropped from the next round on, and a group takes its
-mark away when it has finished.
+mark away when it has finished. Until then `status` names the service, as it does a table that is half deleted.
 
 ## Test
 
-`HalfDroppedTest.soItDoesWithItsTimers`, seen to fail without the fix.
+`HalfDroppedTest.soItDoesWithItsTimers`, seen to fail without the fix, and without the warning.
 
 ## Scripts
 

@@ -2,6 +2,7 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.ledger.Ledger;
@@ -111,12 +112,16 @@ final class VoterStatuses {
     }
 
     private static Stream<String> leftovers(Rows state) {
-        Leftovers leftovers = Leftovers.of(state);
-        return leftovers.tables().stream()
-                .map(table -> table.dropped()
-                        ? "the removed table " + table + " is half deleted: `stillframe drop " + table
-                                + "` finishes that"
-                        : kept("rows of the removed table", table.toString()));
+        return Stream.concat(
+                Leftovers.of(state).tables().stream()
+                        .map(table -> table.dropped()
+                                ? halfDeleted("table", table.toString())
+                                : kept("rows of the removed table", table.toString())),
+                Condemned.all(state).stream().map(service -> halfDeleted("service", service)));
+    }
+
+    private static String halfDeleted(String what, String name) {
+        return "the removed " + what + " " + name + " is half deleted: `stillframe drop " + name + "` finishes that";
     }
 
     private static String kept(String what, String name) {

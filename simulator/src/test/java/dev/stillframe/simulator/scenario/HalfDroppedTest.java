@@ -97,7 +97,9 @@ class HalfDroppedTest {
             return "taken";
         }
         assertThat(refusal.message()).contains("stillframe drop " + name);
+        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("stillframe drop " + name + "` finishes"));
         assertThat(stage.await(stage.startDrop(name)).code()).isEqualTo("ok");
+        assertThat(stage.warnings()).noneMatch(warning -> warning.contains("half deleted"));
         stage.cluster.deploy(SECOND, 1);
         return "refused";
     }

@@ -10,6 +10,7 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
@@ -238,6 +239,66 @@ class LostMajorityTest {
         assertThat(stage.update(0, "audit.add", "{}").outcome()).isEqualTo("1");
     }
 
+    /** Only the lost entries say where audit went. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "1, true"})
+    void aShardWhoseLastKnownGroupIsGoneGetsOneHome(int target, boolean bothLose) {
+        cluster.machine(0).kill();
+        cluster.machine(3).kill();
+        stage.runFor(1_500);
+        move("audit", 2, target);
+        List<Machine> leaving = cluster.group(2);
+        cluster.begin(NextEpoch.removeGroup(cluster.topology(), 2));
+        leaving.forEach(Machine::kill);
+        cluster.machines().stream().filter(Machine::isUp).forEach(machine -> machine.hear(cluster.topology()));
+        stage.runFor(1_500);
+        IntStream.of(1, 2, 4, 5)
+                .filter(node -> bothLose || node / 3 == target)
+                .mapToObj(cluster::machine)
+                .forEach(LostMajorityTest::loseDisk);
+        IntStream.range(0, 6)
+                .mapToObj(cluster::machine)
+                .filter(machine -> !machine.isUp())
+                .forEach(Machine::start);
+        stage.runFor(10_000);
+
+        for (int node = 0; node < 6; node++) {
+            assertThat(stage.update(node, "audit.add", "{}").outcome()).isEqualTo(String.valueOf(node + 1));
+        }
+    }
+
+    @Test
+    void aLostDropThatStandsInTheWayOfALostMergeCanBeRepeated() {
+        String old = "Table.of(\"old\", Integer.class, Integer.class).shardedByKey();";
+        String add = "@Exposed public static void add(Update cx, @ShardKey int key) {";
+        cluster.deploy(
+                TestJars.compile(SOURCE.formatted(1)
+                        .replace(
+                                add,
+                                "static final Table<Integer, Integer> OLD = " + old + add + " cx.put(OLD, key, 1);")),
+                1);
+        forEachKey("counts.add");
+        cluster.deploy(JAR, 1);
+        lose(
+                () -> {
+                    assertThat(drop("counts.old")).isInstanceOf(Answer.class);
+                    move("counts-1", 1, 0);
+                    reshard(1);
+                },
+                0,
+                1);
+        cluster.machines().stream().filter(machine -> !machine.isUp()).forEach(Machine::start);
+        cluster.await(
+                "the advice",
+                () -> stage.warnings().stream().anyMatch(text -> text.contains("`stillframe drop counts.old`")));
+
+        assertThat(drop("counts.old")).isInstanceOf(Answer.class);
+
+        startAll();
+        assertThat(counts()).containsOnly("1");
+        assertThat(stage.warnings()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aRemovedServiceHasOneHomeWhenItReturns(int group) {
@@ -426,6 +487,26 @@ class LostMajorityTest {
         assertThat(changesSince(anew).body().get("changes")).hasSize(1);
     }
 
+    @Test
+    void aReadOfTheGroupRefusesATokenOfItsLostHistoryAndNoOther() {
+        String earlier = tokenOf("orders.send");
+        String[] lost = new String[1];
+        lose(() -> lost[0] = tokenOf("orders.send"), 0);
+        force(0);
+        startAll();
+        String later = tokenOf("orders.send");
+
+        for (int node = 0; node < 9; node++) {
+            assertThat(stage.readAfter(lost[0], node, "orders.version", "{}").code())
+                    .isEqualTo("bad_token");
+            assertThat(stage.readAfter(lost[0], node, "audit.get", "{}").code()).isEqualTo("ok");
+            assertThat(stage.readAfter(earlier, node, "orders.version", "{}").code())
+                    .isEqualTo("ok");
+            assertThat(stage.readAfter(later, node, "orders.version", "{}").code())
+                    .isEqualTo("ok");
+        }
+    }
+
     /** It must be ready before the others hear of it, so they cannot be asked. */
     @Test
     void aNewGroupOnEmptyDisksDoesNotWaitForTheOthers() {
@@ -460,6 +541,17 @@ class LostMajorityTest {
                     @Exposed public static int get(Read cx, @ShardKey int key) { return cx.get(N, key).orElse(0); }
                 }
                 """);
+    }
+
+    private String tokenOf(String call) {
+        return stage.update(CALLER, call, 1).body().get("token").asText();
+    }
+
+    private Response drop(String name) {
+        Response[] response = new Response[1];
+        cluster.submitDrop(CALLER, name, outcome -> response[0] = outcome);
+        cluster.await("the drop", () -> response[0] != null);
+        return response[0];
     }
 
     private Stage.Reply changesSince(String token) {

@@ -97,9 +97,17 @@ final class Stage {
         return await(startRead(node, call, argument));
     }
 
+    Reply readAfter(String token, int node, String call, Object argument) {
+        return await(startRead(node, call, argument, token));
+    }
+
     Reply startRead(int node, String call, Object argument) {
+        return startRead(node, call, argument, null);
+    }
+
+    private Reply startRead(int node, String call, Object argument, String token) {
         String[] name = call.split("\\.", 2);
-        return start(node, Request.read(name[0], name[1], bytes(argument), null));
+        return start(node, Request.read(name[0], name[1], bytes(argument), token));
     }
 
     Reply read(int node, String call, Object argument, Consistency consistency, boolean proof) {

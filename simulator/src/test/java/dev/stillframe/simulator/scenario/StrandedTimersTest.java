@@ -66,7 +66,7 @@ class StrandedTimersTest {
         Homes merged = Homes.NONE.with("box", new Homes.Count(1, 1)).with("box-0", new Homes.Home(0, 1));
         state.put(
                 Deployment.key(),
-                new Deployment(Deployment.of(state.get(Deployment.key())).releases(), merged, false, false).toBytes());
+                new Deployment(Deployment.of(state.get(Deployment.key())).releases(), merged).toBytes());
         Codec argument = Program.load(JAR, 1).service("box").method("tick").argument();
         var channel = new Channel("clock", "box-1");
         for (int number = 0; number < TIMERS; number++) {

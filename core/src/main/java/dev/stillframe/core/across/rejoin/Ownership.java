@@ -58,6 +58,19 @@ final class Ownership {
         return isHeld() ? whileHeld(latest) : whileNotHeld(latest);
     }
 
+    /** The same for a shard that takes calls. One that is last known in a group that is gone left that in lost entries. */
+    @Nullable
+    Home servingHome() {
+        Home home = home();
+        if (home == null || !isGone(home.group()) || isClaimedElsewhere()) {
+            return home;
+        }
+        // Its rows are lost. Of the groups that may have had them, the lowest takes it.
+        return others.stream().anyMatch(ties -> ties.isApart() && ties.group() < self)
+                ? null
+                : new Home(self, home.epoch() + 1);
+    }
+
     private @Nullable Home whileHeld(Home latest) {
         for (Ties rival : claimants()) {
             long epoch = homeIn(rival).epoch();

@@ -118,7 +118,8 @@ public final class Rejoiner {
         if (due || seenHeight != ledger.certified().height()) {
             seenHeight = ledger.certified().height();
             if (!reshardings.pursue() && silentGroups().isEmpty()) {
-                steps.take("rejoining", 0, this::square);
+                // Every frame in which the group serves again must lie after its lost time.
+                steps.take("rejoining", Setback.of(ledger.certified().state()).noticedAt(), this::square);
             } else if (LostMoves.canClearAlone(ledger.certified().state(), gathering)) {
                 // A move would keep a silent group from being removed.
                 steps.take("rejoining", 0, edit -> LostMoves.clear(edit, node, gathering, _ -> true));

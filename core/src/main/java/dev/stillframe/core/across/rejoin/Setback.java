@@ -5,11 +5,14 @@ import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A group's row about its last election that may have lost entries. Such an election leaps to a new era of terms, so every
@@ -30,20 +33,28 @@ public record Setback(long era, long noticedAt) {
         return topology.version() >= Version.THIRD && eraOf(term) != of(state).era();
     }
 
-    public static void notice(WritableRows state, long term, long now) {
+    /** {@code keptUntil} is the stamp of the last block that the group has kept. */
+    public static void notice(WritableRows state, long term, long keptUntil, long now) {
         state.put(key(), new Encoder().varint(eraOf(term)).i64(now).toBytes());
-        setApart(state, true);
+        Deployment before = Deployment.of(state.get(Deployment.key()));
+        List<LostTime> lost = Stream.concat(before.lost().stream(), Stream.of(new LostTime(keptUntil, now)))
+                .toList();
+        state.put(Deployment.key(), before.apart(true).lost(lost).toBytes());
     }
 
     /** For a state that begins a new group, whose terms start from 0. */
     public static void forget(WritableRows state) {
         state.delete(key());
+        Deployment before = Deployment.of(state.get(Deployment.key()));
+        if (!before.lost().isEmpty()) {
+            state.put(Deployment.key(), before.lost(List.of()).toBytes());
+        }
     }
 
-    static void setApart(WritableRows state, boolean apart) {
+    static void end(WritableRows state) {
         state.put(
                 Deployment.key(),
-                Deployment.of(state.get(Deployment.key())).apart(apart).toBytes());
+                Deployment.of(state.get(Deployment.key())).apart(false).toBytes());
     }
 
     static Setback of(Rows state) {

@@ -72,7 +72,7 @@ final class Squaring {
             long ids = all().mapToLong(Ties::ids).max().orElseThrow();
             edit.raiseIds(Tally.leapOfIds(ids, node.host().random()));
         }
-        Setback.setApart(edit.state(), false);
+        Setback.end(edit.state());
     }
 
     private boolean isClaimedElsewhere(String name) {
@@ -180,7 +180,7 @@ final class Squaring {
         String unsettled = null;
         for (Shard shard : catalog.shards()) {
             var ownership = ownershipOf(shard);
-            Homes.Home home = ownership.home();
+            Homes.Home home = ownership.servingHome();
             if (home == null) {
                 unsettled = shard.name();
             } else if (!ownership.isSettledAs(home)) {

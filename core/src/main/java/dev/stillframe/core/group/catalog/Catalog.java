@@ -18,15 +18,17 @@ public final class Catalog {
     private final Homes homes;
     private final boolean unconfirmed;
     private final boolean apart;
+    private final List<LostTime> lost;
     private final Map<String, Shard> shards = new LinkedHashMap<>();
     private final Map<String, List<Shard>> services = new HashMap<>();
 
     public Catalog(List<Placement> releases, Homes homes) {
-        this(releases, homes, false, false);
+        this(releases, homes, false, false, List.of());
     }
 
-    Catalog(List<Placement> releases, Homes homes, boolean unconfirmed, boolean apart) {
+    Catalog(List<Placement> releases, Homes homes, boolean unconfirmed, boolean apart, List<LostTime> lost) {
         this.apart = apart;
+        this.lost = lost;
         this.unconfirmed = unconfirmed;
         this.placements = releases.stream().map(release -> release.with(homes)).toList();
         this.homes = homes;
@@ -64,6 +66,17 @@ public final class Catalog {
     /** As {@link Deployment#apart}. */
     public boolean isApart() {
         return apart;
+    }
+
+    /** Whether a frame may have shown entries of this catalog's group that are lost. */
+    public boolean hasLost(long frame) {
+        return !lost.isEmpty() && lost.stream().anyMatch(time -> time.holds(frame));
+    }
+
+    /** Whether calls run on another catalog exactly as on this one. */
+    public boolean runsAs(Catalog other) {
+        return this == other
+                || (placements.equals(other.placements) && unconfirmed == other.unconfirmed && apart == other.apart);
     }
 
     public Shard shard(String name) throws Refusal {

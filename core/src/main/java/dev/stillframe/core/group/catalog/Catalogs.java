@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -108,7 +109,12 @@ public final class Catalogs {
                 return null;
             }
             awaited = List.of();
-            catalog = new Catalog(placements, deployment.homes(), deployment.unconfirmed(), deployment.apart());
+            catalog = new Catalog(
+                    twinOf(deployment).orElse(placements),
+                    deployment.homes(),
+                    deployment.unconfirmed(),
+                    deployment.apart(),
+                    deployment.lost());
             catalogs.put(ByteBuffer.wrap(row), catalog);
             madeFor.remove(ByteBuffer.wrap(row));
             madeFor.add(ByteBuffer.wrap(row));
@@ -119,6 +125,15 @@ public final class Catalogs {
         lastRow = row;
         lastCatalog = catalog;
         return catalog;
+    }
+
+    /** Groups differ in their lost times for good. Calls that guessed one's catalog for another's need not start again. */
+    private Optional<List<Placement>> twinOf(Deployment deployment) {
+        return catalogs.values().stream()
+                .map(Catalog::placements)
+                .filter(twin -> twin.stream().map(Placement::release).toList().equals(deployment.releases())
+                        && twin.stream().allMatch(placement -> placement.homes().equals(deployment.homes())))
+                .findAny();
     }
 
     /** What can be loaded of a state's code, which is enough to judge a deployment. Null until all has been tried. */

@@ -21,11 +21,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unconfirmed whether the group is new, and may have missed a deployment since its first state was copied
  * @param apart whether the group may have lost entries, and serves nothing until it agrees with the others again
+ * @param lost one for each time that it has been apart
  */
-public record Deployment(List<Release> releases, Homes homes, boolean unconfirmed, boolean apart) {
+public record Deployment(List<Release> releases, Homes homes, boolean unconfirmed, boolean apart, List<LostTime> lost) {
     private static final int FORMAT = 2;
     private static final int UNCONFIRMED_FORMAT = 3;
-    private static final int APART_FORMAT = 4;
+    private static final int SETBACK_FORMAT = 4;
+
+    public Deployment(List<Release> releases, Homes homes) {
+        this(releases, homes, false, false, List.of());
+    }
 
     public static byte[] key() {
         return StateKeys.Space.DEPLOYMENT.key().toBytes();
@@ -59,26 +64,32 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
 
     public static Deployment of(byte @Nullable [] row) {
         if (row == null) {
-            return new Deployment(List.of(), Homes.NONE, false, false);
+            return new Deployment(List.of(), Homes.NONE);
         }
         Decoder in = new Decoder(row);
         List<Release> releases = in.list(Release::read);
         if (in.remaining() == 0) {
-            return new Deployment(releases, Homes.NONE, false, false);
+            return new Deployment(releases, Homes.NONE);
         }
         int format = in.u8();
-        if (format < FORMAT || format > APART_FORMAT) {
+        if (format < FORMAT || format > SETBACK_FORMAT) {
             throw new MalformedException(
-                    "a deployment has format " + format + ", and this release reads 1 to " + APART_FORMAT);
+                    "a deployment has format " + format + ", and this release reads 1 to " + SETBACK_FORMAT);
         }
-        boolean apart = format == APART_FORMAT;
-        return new Deployment(releases, Homes.read(in), apart ? in.bool() : format == UNCONFIRMED_FORMAT, apart);
+        Homes homes = Homes.read(in);
+        return format == SETBACK_FORMAT
+                ? new Deployment(releases, homes, in.bool(), in.bool(), in.list(LostTime::read))
+                : new Deployment(releases, homes).unconfirmed(format == UNCONFIRMED_FORMAT);
     }
 
     public byte[] toBytes() {
         Encoder out = new Encoder().list(releases, Release::write);
-        if (apart) {
-            return homes.write(out.u8(APART_FORMAT)).bool(unconfirmed).toBytes();
+        if (apart || !lost.isEmpty()) {
+            return homes.write(out.u8(SETBACK_FORMAT))
+                    .bool(unconfirmed)
+                    .bool(apart)
+                    .list(lost, LostTime::write)
+                    .toBytes();
         }
         if (unconfirmed) {
             return homes.write(out.u8(UNCONFIRMED_FORMAT)).toBytes();
@@ -87,15 +98,19 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
     }
 
     public Deployment unconfirmed(boolean changed) {
-        return new Deployment(releases, homes, changed, apart);
+        return new Deployment(releases, homes, changed, apart, lost);
     }
 
     public Deployment apart(boolean changed) {
-        return new Deployment(releases, homes, unconfirmed, changed);
+        return new Deployment(releases, homes, unconfirmed, changed, lost);
+    }
+
+    public Deployment lost(List<LostTime> changed) {
+        return new Deployment(releases, homes, unconfirmed, apart, changed);
     }
 
     public Deployment with(Homes changed) {
-        return new Deployment(releases, changed, unconfirmed, apart);
+        return new Deployment(releases, changed, unconfirmed, apart, lost);
     }
 
     /** This deployment, with a release in the place of its application's present one. */
@@ -108,6 +123,7 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
                         .toList(),
                 homes,
                 unconfirmed,
-                apart);
+                apart,
+                lost);
     }
 }

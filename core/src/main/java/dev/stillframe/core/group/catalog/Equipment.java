@@ -37,8 +37,8 @@ public final class Equipment {
         new Leftovers(List.of(), Leftovers.of(state).services()).store(shared);
         Candidates.clear(shared);
         Deployment deployment = Deployment.of(state.get(Deployment.key()));
-        if (deployment.apart()) {
-            shared.put(Deployment.key(), deployment.apart(false).toBytes());
+        if (!deployment.lost().isEmpty()) {
+            shared.put(Deployment.key(), deployment.apart(false).lost(List.of()).toBytes());
         }
         return rowsOf(shared);
     }
@@ -91,10 +91,11 @@ public final class Equipment {
                 .filter(old -> rows.stream().noneMatch(row -> Arrays.equals(row.key(), old.key())))
                 .forEach(old -> state.delete(old.key()));
         rows.stream().filter(row -> row.value().length > 0).forEach(row -> state.put(row.key(), row.value()));
-        if (before.apart()) {
+        if (!before.lost().isEmpty()) {
+            Deployment copied = Deployment.of(state.get(Deployment.key()));
             state.put(
                     Deployment.key(),
-                    Deployment.of(state.get(Deployment.key())).apart(true).toBytes());
+                    copied.apart(before.apart()).lost(before.lost()).toBytes());
         }
         place.accept(Homes.of(state).withLaterOf(before.homes(), (_, _) -> true));
     }

@@ -130,6 +130,11 @@ public record Leftovers(List<Table> tables, List<Service> services) {
         return isService(name) || !tablesNamed(name).isEmpty();
     }
 
+    /** Whether a name has the form {@code service.table}. */
+    public static boolean namesTable(String name) {
+        return name.contains(".");
+    }
+
     public static Failure noneNamed(String name) {
         return new Failure(Code.NOT_FOUND, "no removed table or service named " + name + " is kept");
     }

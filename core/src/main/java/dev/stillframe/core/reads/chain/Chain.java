@@ -86,6 +86,17 @@ public final class Chain {
         return groups.entered().anyMatch(which);
     }
 
+    /** Once it has ended: refuses a token's frame if a group that it entered may have lost what that frame showed. */
+    public void requireKept(long token) throws Refusal {
+        int group = groups.thatLost(token);
+        if (group != Topology.NO_GROUP) {
+            throw new Refusal(
+                    Code.BAD_TOKEN,
+                    Topology.groupName(group)
+                            + " lost its majority, and perhaps updates that this token has seen: go on without it");
+        }
+    }
+
     /** Why its deadline was missed, as far as can be told. */
     public Failure lateness() {
         String trouble = trouble();

@@ -111,7 +111,8 @@ final class TouchedGroups {
             int group = guessed.get(i);
             Catalog actual = confirmed(group);
             if (actual != null) {
-                right &= actual == catalogs[group];
+                right &= actual.runsAs(Objects.requireNonNull(catalogs[group]));
+                catalogs[group] = actual;
                 guessed.remove(i);
             }
         }
@@ -137,6 +138,17 @@ final class TouchedGroups {
     /** Every group that was entered here, whether or not its height has come. */
     IntStream entered() {
         return IntStream.range(0, catalogs.length).filter(group -> catalogs[group] != null);
+    }
+
+    /** Once all are confirmed: a group that may have lost what it showed at a frame, or {@link Topology#NO_GROUP}. */
+    int thatLost(long frame) {
+        for (int group = 0; group < catalogs.length; group++) {
+            Catalog catalog = catalogs[group];
+            if (catalog != null && catalog.hasLost(frame)) {
+                return group;
+            }
+        }
+        return Topology.NO_GROUP;
     }
 
     /** Why a group that was entered holds the chain up, if one does. */

@@ -284,6 +284,9 @@ final class ReadTask extends Task {
         } else if (failure != null && failure.code().isPassing()) {
             refuse(failure);
         } else {
+            if (token != 0) {
+                ran.requireKept(token);
+            }
             response = responseOf(ran);
             follow(choice().judge(ran.heights()));
         }

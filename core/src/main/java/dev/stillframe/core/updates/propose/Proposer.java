@@ -14,6 +14,7 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Equipment;
+import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.EpochRegister;
@@ -218,17 +219,17 @@ public final class Proposer {
         };
     }
 
-    /** A group that is apart may need a deployment, fewer timers or a change of the cluster's nodes to rejoin. */
+    /** A group that is apart may need a deployment, fewer timers or tables, or a change of the cluster's nodes to rejoin. */
     private static boolean needsRejoining(Command command) {
         return switch (command) {
             case Command.Call _,
                     Command.Recall _,
-                    Command.Condemn _,
-                    Command.Drop _,
                     Command.MoveShard _,
                     Command.RetireGroup _,
                     Command.DescribeShards _,
                     Command.ReshardService _ -> true;
+            case Command.Condemn condemn -> !Leftovers.namesTable(condemn.name());
+            case Command.Drop drop -> !Leftovers.namesTable(drop.name());
             case Command.Messages messages ->
                 messages.triage().verb() != Triage.Verb.LIST_TIMERS
                         && messages.triage().verb() != Triage.Verb.CANCEL_TIMERS;
@@ -373,7 +374,7 @@ public final class Proposer {
     /** This block has the next stamp of all, so that no frame from after the loss shows the state without its mark. */
     private void notice(AppliedBlock tip) {
         Cut cut = new Cut(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
-        Setback.notice(cut.writes(), raft.term(), node.clock().now());
+        Setback.notice(cut.writes(), raft.term(), tip.stamp(), node.clock().now());
         cut.want();
         cut.finish();
         conclude(cut, Map.of());
