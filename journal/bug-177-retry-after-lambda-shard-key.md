@@ -14,9 +14,8 @@ changes to a builder or an array, conditions and order.
 ## Fix
 
 The flow is trusted only for a straight line of operations on strings and numbers, and its order now counts. For any other key,
-`Listing` compares every instruction of the constructor and of the jar's code that it leads to. Not seen is the jar's code that
-only the JDK calls on an argument, such as the `toString` of another component that is joined into the key.
-Since [bug 209](bug-209-retry-after-component-shard-key.md), a retry no longer depends on what is seen.
+`Listing` compares every instruction of the constructor and of the jar's code that it leads to.
+[Bug 256](bug-256-enum-constant-hides-rows.md) adds the code behind its arguments.
 
 ## Test
 

@@ -20,7 +20,8 @@ method's shard key in any of them, the leader runs that release on each keyed ca
 that group is asked for the receipt before the call runs. If the release is not loaded, all the service's groups are.
 
 A group answers only if it runs the asker's release and agrees where the shards are. So it cannot run the call afterwards, and no
-receipt slips by in a move. `deploy` still refuses the changes that it sees, since they also part rows from their keys.
+receipt slips by in a move. `deploy` refuses such changes too, since they also part rows from their keys
+([bug 256](bug-256-enum-constant-hides-rows.md)). So this is for rollbacks, and for methods that return.
 
 ## Test
 
@@ -30,7 +31,7 @@ which keeps its shard needs no other group, and a seventh retries after a move a
 
 ## Scripts
 
-`retry-after-component-shard-key` passes, with the deployment taken and 12 rows. Its control passes, and so do
+`retry-after-component-shard-key` passed with the deployment taken and 12 rows, and now passes by the refusal. Its control passes, and so do
 `retry-after-lambda-shard-key`, `retry-after-new-shard-key` and `retry-after-rollback`.
 
 ## Cost

@@ -20,8 +20,8 @@ It is forgotten once both have passed.
 
 ## Scripts
 
-`clock-leap-runs-retry-twice` passes, also with `CONTROL=1`. It changes a component's constructor, since the constant that first showed the bug is
-now refused (bug 243).
+`clock-leap-runs-retry-twice` passes, also with `CONTROL=1`. It changes the key by a rollback, since any other deployment
+of that change is now refused (bugs 243 and 256).
 
 ## Cost
 

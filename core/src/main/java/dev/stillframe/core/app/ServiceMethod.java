@@ -37,7 +37,15 @@ public final class ServiceMethod {
     }
 
     /** What picks the shard: a component of the argument, or the whole argument if the name is empty. */
-    record Key(String component, KeyCodec codec, boolean isWhole, Map<String, Set<String>> recipes) {}
+    record Key(String component, KeyCodec codec, boolean isWhole, Map<String, Set<String>> recipes) {
+        /** Whether each argument of an earlier version gives the key that it gave. */
+        boolean isMadeAs(Key earlier) {
+            return recipes.keySet().equals(earlier.recipes.keySet())
+                    && earlier.recipes.entrySet().stream()
+                            .allMatch(part -> recipes.getOrDefault(part.getKey(), Set.of())
+                                    .containsAll(part.getValue()));
+        }
+    }
 
     private final ServiceType service;
 

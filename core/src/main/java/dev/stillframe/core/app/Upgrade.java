@@ -99,8 +99,8 @@ final class Upgrade {
         } else if (!rollback && old.service().isSharded() && altersItsShardKeyOtherwise(old, next)) {
             refuse(
                     old,
-                    "has a constructor that makes another shard key of the same argument, so a retry or a message would"
-                            + " miss the shard of the first call; add a method with a new name");
+                    "has a constructor that makes another shard key of the same argument, or uses code that has changed,"
+                            + " so its calls might miss their rows; add a method with a new name");
         }
         if ((!old.isLinked() && !next.isLinked()) || (local.contains(old) && local.contains(next))) {
             return;
@@ -167,10 +167,7 @@ final class Upgrade {
     private static boolean altersItsShardKeyOtherwise(ServiceMethod old, ServiceMethod next) {
         ServiceMethod.Key before = old.key();
         ServiceMethod.Key after = next.key();
-        return old.kind() == ServiceMethod.Kind.UPDATE
-                && before != null
-                && after != null
-                && !before.recipes().equals(after.recipes());
+        return before != null && after != null && !after.isMadeAs(before);
     }
 
     private boolean picksTheSameShard(ServiceMethod.@Nullable Key old, ServiceMethod.@Nullable Key next) {

@@ -46,9 +46,8 @@ final class Records {
             return false;
         }
         boolean marked = type.recordComponents.stream()
-                .filter(component -> component.name.equals(method.name) && component.visibleAnnotations != null)
-                .flatMap(component -> component.visibleAnnotations.stream())
-                .anyMatch(annotation -> annotation.desc.equals("L" + Bytecode.API + "ShardKey;"));
+                .anyMatch(component ->
+                        component.name.equals(method.name) && Recipes.marksKey(component.visibleAnnotations));
         List<AbstractInsnNode> work = work(method);
         return marked && !(work.size() == 2 && work.getFirst().getOpcode() == Opcodes.GETFIELD);
     }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An update's argument must pick the same shard in each version, or it would miss its rows. */
+/** An argument must pick the same shard in each version, or it would miss its rows. */
 class AlteredShardKeysTest {
     private static final String SHOP = """
             @Application(name = "shop", services = Orders.class) class Shop {}
@@ -94,6 +94,66 @@ class AlteredShardKeysTest {
 
         assertThat(obstacles("ORDER", body.formatted("", ""), body.formatted(", B", ", MORE = END.trim()")))
                 .isEmpty();
+    }
+
+    /** The first column is the constructor's body, and the second has the type of its component {@code part}. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            key = part.office;               | enum Part { A("%s"); final String office; Part(String o) { office = o; } } | a | b
+            key = Part.valueOf(name).office; | enum Part { A("%s"); final String office; Part(String o) { office = o; } } | a | b
+            key = "" + part.ordinal();       | enum Part { %s }                                                | A, B | B, A
+            key = "" + part;                 | enum Part { A; public String toString() { return "%s"; } }      | a | b
+            key = part.of();                 | enum Part { %s; String of() { return "b"; } }                   | A { String of() { return "a"; } }, B | A, B { String of() { return "a"; } }
+            try { key = Part.valueOf(name).name(); } catch (RuntimeException e) { key = ""; } | enum Part { %s } | A | A, B
+            key = part.text();               | record Part(String text) { Part { text = text.%s(); } }         | trim | strip
+            key = part.text();               | record Part(String text) { Part { %s } }                        | ; | text = text.trim();
+            key = part.text();               | record Part(String text) { Part { if (text == null) text = "%s"; } } | a | b
+            key = part.all().get(0).text();  | record Part(List<In> all) {} record In(String text) { In { text = text.%s(); } } | trim | strip
+            key = part.in().office;          | record Part(In in) {} enum In { A("%s"); final String office; In(String o) { office = o; } } | a | b
+            key = "" + part;                 | record Part(String text) { public String toString() { return text.%s(); } } | trim | strip
+            key = "" + part;                 | record Part(String text %s) {}                                  | `` | , int more
+            key = "" + part;                 | record Part(String text) { Part { text = text.%s(); } }         | trim | strip
+            key = "" + Objects.hash(part);   | sealed interface Part {} record In(String text %s) implements Part {} | `` | , int more
+            key = Optional.of(part).map(Object::toString).get(); | record Part(String text %s) {}              | `` | , int more
+            key = "" + new Part();           | class Top { public String toString() { return "%s"; } } class Made extends Top {} record Part() { public String toString() { return "" + new Made(); } } | a | b
+            key = Names.of(key, name);       | enum Part {} class Names { static String of(String a, String b) { return a + b + %s; } } | a | b
+            """)
+    void norMayAnythingThatItIsMadeOfChange(String body, String types, String before, String after)
+            throws InvalidApplication {
+        Program deployed = keyedByPart(body, types.formatted(before));
+
+        assertThat(keyedByPart(body, types.formatted(before)).incompatibilities(deployed, false, true))
+                .isEmpty();
+        assertThat(keyedByPart(body, types.formatted(after)).incompatibilities(deployed, false, true))
+                .hasSize(2)
+                .allMatch(obstacle -> obstacle.contains("has a constructor that makes another shard key"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            key = part.name();               | enum Part { %s }                                                | A | A, B
+            key = Part.valueOf(name).office; | enum Part { %s; final String office; Part(String o) { office = o; } } | A("a") | A("a"), B("b")
+            key = part.text();               | record Part(String text %s) {}                                  | `` | , int more
+            key = part.text();               | record Part(String text, String note) { Part { %s } }           | ; | Objects.requireNonNull(text); if (note == null) note = "";
+            key = part.text(); tags = Set.copyOf(tags); Objects.requireNonNull(part); | record Part(String text, In in) { %s } enum In {} | ; | int size() { return 1; }
+            key = switch (part) { case In in -> in.text(); }; | sealed interface Part {} record In(String text %s) implements Part {} | `` | , int more
+            key = name.isEmpty() ? "" : name; Objects.requireNonNull(part); | enum Part { %s }                 | A, B | B, A
+            key = name.substring(0, name.indexOf('/')); Names.check(); | enum Part {} class Names { static void check() { %s } } | ; | "".trim();
+            """)
+    void whatItIsNotMadeOfMay(String body, String types, String before, String after) throws InvalidApplication {
+        assertThat(keyedByPart(body, types.formatted(after))
+                        .incompatibilities(keyedByPart(body, types.formatted(before)), false, true))
+                .isEmpty();
+    }
+
+    private static Program keyedByPart(String body, String types) throws InvalidApplication {
+        return Program.load(TestJars.compile("""
+                record Account(@ShardKey String key, String name, Part part, Set<String> tags) { Account { %s } } %s
+                @Application(name = "bank", services = Bank.class) @Service(name = "bank", shards = 2) class Bank {
+                    @Exposed public static void deposit(Update cx, Account account) {}
+                    @Exposed public static int balance(Read cx, Account account) { return 0; }
+                }
+                """.formatted(body, types)), 1);
     }
 
     private static List<String> obstacles(String where, String before, String after) throws InvalidApplication {

@@ -27,9 +27,20 @@ class ReroutedRetriesTest {
 
     private final Stage stage = new Stage(FIRST, 2);
 
+    /** Only a rollback may change how a shard key is computed, and only by way of a version without the method did these come to run. */
+    private void haveRun(String... changes) {
+        byte[] without = TestJars.compile(SOURCE.replace("long order(", "long idle("));
+        for (String change : changes) {
+            stage.cluster.deploy(without, 1);
+            stage.cluster.deploy(changed(change), 1);
+        }
+        stage.cluster.deploy(FIRST, 1);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"component", "callback"})
     void aRetryGetsItsFirstReply(String change) {
+        haveRun(change);
         List<String> first = orders("first");
         stage.cluster.deploy(changed(change), 1);
         assertThat(orders("first")).isEqualTo(first).doesNotHaveDuplicates();
@@ -42,6 +53,7 @@ class ReroutedRetriesTest {
 
     @Test
     void alsoOnceTheOldReleaseCannotBeLoaded() {
+        haveRun("component", "callback", "other");
         List<String> first = orders("first");
         stage.cluster.deploy(changed("component"), 1);
         stage.cluster.deploy(changed("callback"), 1);
@@ -55,6 +67,7 @@ class ReroutedRetriesTest {
 
     @Test
     void alsoAfterALeapOfTheClusterClock() {
+        haveRun("component");
         List<String> first = orders("first");
         stage.cluster.deploy(changed("component"), 1);
         stage.cluster.machines().forEach(Machine::kill);
@@ -78,6 +91,7 @@ class ReroutedRetriesTest {
 
     @Test
     void alsoAfterAMoveAndASplit() {
+        haveRun("component");
         List<String> first = orders("first");
         stage.cluster.deploy(changed("component"), 1);
         stage.administer(0, 0, new Command.MoveShard("shop-0", 1)).body();
@@ -92,6 +106,7 @@ class ReroutedRetriesTest {
 
     @Test
     void whileGroupsRunDifferentVersionsNoCallRunsInBoth() {
+        haveRun("component");
         stage.upgradeAllBut(1, changed("component"));
         List<String> byNew = orders(0, "first");
         List<String> byOld = orders(3, "first");
