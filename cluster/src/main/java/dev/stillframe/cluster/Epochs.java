@@ -87,6 +87,10 @@ final class Epochs implements AutoCloseable {
             throw outOfDate();
         }
         requireKnownMachines(nodes);
+        if (config().changes().unfinished().equals(Growth.UPGRADE)) {
+            // The nodes may not yet run under a version that can agree, and nothing else may begin.
+            return nodes;
+        }
         if (canAgree()) {
             takeOver(command, agreement().latest());
         } else if (!command.equals(Growth.UPGRADE)) {

@@ -175,14 +175,17 @@ public final class Growth implements AutoCloseable {
 
     /** Records the next cluster version. Returns false if the nodes have none to go on to. */
     public boolean upgrade() {
-        int next = topology().version() + 1;
-        if (!config().changes().unfinished().equals(UPGRADE)) {
-            List<NodeStatus> nodes = epochs.requireCurrent(UPGRADE);
+        List<NodeStatus> nodes = epochs.requireCurrent(UPGRADE);
+        boolean resumed = config().changes().unfinished().equals(UPGRADE);
+        int next = topology().version() + (resumed ? 0 : 1);
+        // Until the first node has taken it, any may have gone back.
+        if (!resumed
+                || nodes.stream().allMatch(node -> node.epoch() < topology().epoch())) {
             List<String> behind = nodes.stream()
                     .filter(node -> node.newestVersion() < next)
                     .map(node -> node.member().id())
                     .toList();
-            if (behind.size() == nodes.size()) {
+            if (!resumed && behind.size() == nodes.size()) {
                 return false;
             }
             require(
