@@ -14,7 +14,7 @@ that had run for 150 ms when its node died was `over_budget` for a minute. For a
 ## Fix
 
 After one death the call waits 2 s and runs again. Only a call under which a second node dies within the minute is refused,
-so that one call cannot end every leader. A message that meets that is not lost: its callback hears of it, or it is kept.
+so that one call cannot end every leader. A message waits instead, as below.
 
 ## Test
 
@@ -31,5 +31,11 @@ A call that really ends nodes now ends two before it is refused.
 ## Two deaths
 
 `two-deaths-fail-message` kills two leaders in turn while each runs the same long handler, and its callback hears `over_budget`. With
-`CONTROL=1` it kills one, and the message runs. This is not fixed. The survivors see the same as when a handler has ended both nodes.
-If the message waited instead, such a handler would end every leader that has restarted and forgotten it, without end. That was not built.
+`CONTROL=1` it kills one, and the message runs.
+
+The survivors see the same as when a handler has ended both nodes, so neither may fail a message. From cluster version 3 it waits for the minute,
+with a warning in `status`, and then runs again. Those who saw both deaths remind their group twice a second, so a node that restarts and leads
+holds it back too. For ten minutes after that, one more death is enough for another minute.
+
+`SuspectedUpdatesTest.aMessageUnderWhichTwoHaveDiedWaitsForAMinuteWhoeverLeadsAndThenRuns` was seen to fail without this. The script passes, also with
+`CONTROL=1`. The cost: that queue stands still for a minute, and a handler that really ends nodes ends one each minute until an operator skips it.

@@ -9,22 +9,18 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
 | 256 | A deployment changes a field of an enum constant that a shard key is taken from, and rows are no longer found | `Listing` reaches an initializer only from a static field that the constructor names. Found by the tester of forced elections (a model). Not tried | `enum-constant-hides-rows` |
-| 260 | In a static or overloaded `equals`, `a == b \|\| X` compares identities, so a read can answer a read otherwise than a client | The fix of bug 252 takes it for a shortcut, which brings back that form of bug 250. Found by the tester of the last fixes (a model). Not tried | `equals-shortcut-shows-identity` |
 | 40 | The disk of a group's only replica serves alone after the group has grown, if no peer can reach it | Its files are those of an ordinary restart of a group of one. It is fixed with a peer up | `old-disk-no-peer` |
 | 24 | A group of one replica whose `data/` is replaced by its first files serves empty, and loses new messages | It elects itself before it hears another group. It is fixed for larger groups. Having it hear another group first was not tried | `first-files-swallow-messages` |
 | 51 | Data of 0.1.0 is adopted with a group struck out of `cluster.toml`, if the ports are moved to match | That is a true file of a smaller cluster. Asking for `data/adopt` at every empty shard was not tried, and would add that step to honest upgrades | `struck-out-group-with-moved-ports` |
 | 56 | Behind a proxy that resends and does not list its tries, a committed update is reported as refused | A verdict covers only the last try. Doubting every proxy was tried, and caused bug 241 | `unlisted-resend-denies-commit` |
-| 254 | `deploy` takes a stricter constructor that cannot read a stored row, if it uses `==` in an overload of `equals` | The fix of bug 250 caused it: `Readability` still sees identity there. Found by the tester of the fixes to the sandbox (a model). Not tried | `deploy-check-sees-identity` |
 | 135 | A proof shows neighbouring keys, also of other services, and unsalted hashes of their values | The signed root is made of those. It needs a new hash of the whole state, which was not tried | `proof-shows-neighbours` |
-| 261 | A method of nearly 64 KiB with a huge `switch`, which 0.2.0 ran, cannot be loaded, so no node is ready until another jar is deployed | The fix of bug 237 caused it, and that of bug 255 counts instructions where it should count bytes. Found by the tester of the last fixes (a model). Not tried | `repriced-switch-too-long` |
 | 257 | A forced group that has lost the moves which emptied a removed group is called healthy, while those shards are `unavailable` until the next `deploy` | By the code, the fix of bug 222 caused it: `Ownership` takes a home in a group that is gone for settled. Found by the tester of forced elections (a model). Not tried | `forced-group-homes-shard-in-removed-group` |
 | 258 | After a lost `drop` and merge, `status` advises a `drop` that cannot succeed. Its other advice works | A group that is apart takes no `drop`, which the fix of bug 220 overlooks. Found by the same tester. Not tried | `lost-drop-cannot-be-repeated` |
-| 118 | A message fails if two leaders die under it within a minute. Its callback hears of it, or it is kept | The survivors cannot tell that from a handler that ends nodes. Keeping the suspicion in the state, so that the message can wait, was not tried | `two-deaths-fail-message` |
 | 137 | If the group that decides a resharding fails at its end, the service takes no updates in other groups | It is an atomic commit. A timeout was tried, and lost an acknowledged update | `reshard-outlives-coordinator` |
 | 259 | Under a lasting flood of costly updates, up to 2% of the refusals take 1 to 2 s | By the code, the fix of bug 213 caused it: `Admission` keeps 2 s of updates, and sheds some when the pace dips. Found by the checker of the promises (a model). Not tried | `sustained-flood-refused-late` |
 | 248 | Cheap updates behind under a second of costly ones are `overloaded` | The fix of bug 213 caused it: `Admission` prices each waiting update at the recent mean. It stays, since the overload outlasted its cause before. Found by the tester of the fixes to load (a model) | `cheap-updates-shed-behind-costly` |
 
-Under cluster version 2, which lasts until `stillframe upgrade`, bugs 6, 10, 26, 44, 48, 54, 56, 62, 63, 69, 91, 106, 116, 134, 147, 209, 231, 237 and 250
+Under cluster version 2, which lasts until `stillframe upgrade`, bugs 6, 10, 26, 44, 48, 54, 56, 62, 63, 69, 91, 106, 116, 118, 134, 147, 209, 231, 237 and 250
 remain, since their fixes change what replicas exchange or compute. Nodes of 0.2.0 keep all of their own.
 
 ## Not yet checked
@@ -62,7 +58,7 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 220 | A lost merge is gathered in the lowest group, even if that is full |
 | 218 | A row with two spare releases holds them until another is awaited. Two large lone ones can unload each other |
 | 234 | If the deploying node dies before it takes an offer back, a version that never ran stays on record |
-| 237, 250 | Static initializers, and constructors that convert an argument, keep the old prices and the old `==` |
+| 237, 250 | Static initializers keep the old prices and the old `==`, alike on every node |
 | 240 | A record that is staged, its row deleted, and then put back in three updates loses its hidden fields |
 | 244 | A group that was added after the deployment forgets the old release by stamps alone |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl. Where all links are slow, large writes cost elections |
@@ -81,7 +77,7 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | | `timers cancel --all` may miss a shard that moves meanwhile (six tries did not show it) |
 | | `reshard` allows `shardOf(Other.class, key) == cx.shard()`, though it changes what that means |
 | | If only groups that 0.2.0 added can vouch, `group remove` of one that is down may lose a removed service's rows |
-| | `rotate` is not refused from a copy of the folder from before a `replace` |
+| | Without TLS, `rotate` is not refused from a copy of the folder from before a `replace` |
 | | The sandbox differs from plain Java in small ways, each seen once: a replaced exception loses its cause, a `Matcher` misses changes to its `StringBuilder`, `%h` differs, and `DateTimeFormatter.parse` refuses "UTC" |
 
 The work toward 0.3.0 also admits that P11 is not met at 120 groups, that 7% of pages timed out in a twenty-fold surge, that the drill fails from cold on 8 cores,

@@ -67,6 +67,33 @@ class SuspectedUpdatesTest {
         assertThat(load.message()).contains("two nodes");
     }
 
+    @Test
+    void aMessageUnderWhichTwoHaveDiedWaitsForAMinuteWhoeverLeadsAndThenRuns() {
+        Subject message = new Subject(
+                "shop",
+                "load_later",
+                stage.cluster
+                        .awaitLeader(0)
+                        .replica()
+                        .tryToParse(Request.update("shop", "order", "{}".getBytes(UTF_8), null))
+                        .argument());
+        Machine first = stage.cluster.awaitLeader(0);
+        leaderDiesRunning(message);
+        stage.runFor(2_500);
+        int door = leaderDiesRunning(message);
+        stage.runFor(2_500);
+
+        stage.update(door, "shop.order", "{}").result();
+        first.start();
+        stage.runFor(50_000);
+        assertThat(stage.cluster.awaitLeader(0)).as("it has forgotten both").isSameAs(first);
+        assertThat(stage.read(door, "shop.loaded", "{}").outcome()).isEqualTo("0");
+        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("two nodes"));
+
+        stage.runFor(15_000);
+        assertThat(stage.read(door, "shop.loaded", "{}").outcome()).isEqualTo("1");
+    }
+
     /** Returns a node that is still up. */
     private int leaderDiesRunningLoad() {
         Machine leader = stage.cluster.awaitLeader(0);

@@ -1,8 +1,10 @@
 package dev.stillframe.core.group.work;
 
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.LinkedHashMap;
@@ -22,14 +24,31 @@ public final class Quarantine {
     /** A node that has said nothing of its long run for this time has died. If it is restarted, it is back by then. */
     private static final long SILENCE_MICROS = 2_000_000;
 
+    /** How often it tells its group of a call that has outlived two nodes, since one that restarts has forgotten. */
+    private static final long REMINDER_MICROS = 500_000;
+
+    /** For this long after such a call's minute, one more death is enough for another. */
+    private static final long PROBATION_MICROS = 600_000_000;
+
+    private static final String OUTLIVED_TWO =
+            "had been running for long on two nodes when each fell silent, so for a minute it is not run with this argument";
+
+    /** Of a sentence that only holds messages back, on another node's word. */
+    private static final String HEARSAY = "hearsay";
+
     /**
      * Until {@code waitsUntil} the call is held back. Then it is refused, or with no code may run again. {@code reason}
      * follows the call's name.
      */
-    private record Sentence(@Nullable Code code, String reason, long waitsUntil, long endsAt) {}
+    private record Sentence(@Nullable Code code, String reason, long waitsUntil, long endsAt) {
+        boolean isForTwoDeaths() {
+            return code != null && reason.equals(OUTLIVED_TWO);
+        }
+    }
 
     private final Node node;
     private volatile SequencedMap<Long, Sentence> sentences = new LinkedHashMap<>();
+    private long remindAt;
 
     Quarantine(Node node) {
         this.node = node;
@@ -55,6 +74,19 @@ public final class Quarantine {
         throw new Refusal(sentence.code(), subject.path() + " " + sentence.reason());
     }
 
+    /**
+     * Why a message must wait, if nodes have died under it. They may have died of anything, and nobody would send it again,
+     * so that is no reason to fail it.
+     */
+    public @Nullable Failure holdOf(Subject message, Catalog catalog) {
+        Map<Long, Sentence> known = sentences;
+        Sentence sentence = known.isEmpty() ? null : known.get(message.fingerprint(catalog));
+        return sentence != null
+                        && (sentence.isForTwoDeaths() || sentence.reason().equals(HEARSAY))
+                ? new Failure(Code.UNAVAILABLE, message.path() + " " + OUTLIVED_TWO)
+                : null;
+    }
+
     public int size() {
         return sentences.size();
     }
@@ -77,7 +109,7 @@ public final class Quarantine {
             case RUNNING ->
                 new Sentence(
                         hasOutlivedANode(suspicion.fingerprint()) ? Code.OVER_BUDGET : null,
-                        "had been running for long on two nodes when each fell silent, so for a minute it is not run with this argument",
+                        OUTLIVED_TWO,
                         node.now() + SILENCE_MICROS,
                         endsAt);
             case GIVEN_UP ->
@@ -87,6 +119,12 @@ public final class Quarantine {
                                 + node.limits().describe(Limit.UPDATE_CPU_MS) + ")",
                         0,
                         endsAt);
+            case OUTLIVED_TWO -> {
+                Sentence own = sentences.get(suspicion.fingerprint());
+                yield own != null && own.code() != null
+                        ? own
+                        : new Sentence(null, HEARSAY, 0, node.now() + SILENCE_MICROS);
+            }
         };
         change(all -> all.compute(suspicion.fingerprint(), (_, _) -> sentence));
     }
@@ -94,10 +132,28 @@ public final class Quarantine {
     public void turn() {
         for (Sentence sentence : sentences.values()) {
             if (node.timers().isDue(sentence.endsAt())) {
-                change(all -> all.values().removeIf(each -> each.endsAt() <= node.now()));
-                return;
+                change(this::endThoseDue);
+                break;
             }
         }
+        if (!sentences.isEmpty()
+                && node.topology().version() >= Version.THIRD
+                && node.timers().isDue(remindAt)) {
+            remindAt = node.now() + REMINDER_MICROS;
+            node.timers().wakeAt(remindAt);
+            sentences.forEach((fingerprint, sentence) -> {
+                if (sentence.isForTwoDeaths() && node.now() >= sentence.waitsUntil()) {
+                    announce(fingerprint, Suspicion.Stage.OUTLIVED_TWO);
+                }
+            });
+        }
+    }
+
+    private void endThoseDue(Map<Long, Sentence> all) {
+        all.replaceAll((_, each) -> each.endsAt() <= node.now() && each.isForTwoDeaths()
+                ? new Sentence(null, OUTLIVED_TWO, 0, node.now() + PROBATION_MICROS)
+                : each);
+        all.values().removeIf(each -> each.endsAt() <= node.now());
     }
 
     void announce(long fingerprint, Suspicion.Stage stage) {

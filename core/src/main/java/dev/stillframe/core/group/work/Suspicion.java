@@ -10,7 +10,10 @@ public record Suspicion(long fingerprint, Stage stage) implements LinkMessage {
     public enum Stage {
         RUNNING,
         ENDED,
-        GIVEN_UP
+        GIVEN_UP,
+
+        /** The sender has seen two nodes fall silent under it. From cluster version 3. */
+        OUTLIVED_TWO
     }
 
     public static Suspicion read(Decoder in) {

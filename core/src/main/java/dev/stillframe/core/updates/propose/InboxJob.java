@@ -248,6 +248,11 @@ final class InboxJob implements Job {
             path = null;
             triedSequence = message.sequence();
         }
+        Failure hold =
+                leading.quarantine().holdOf(Task.subjectOf(message), cut.run().catalog());
+        if (hold != null && cut.run().regime().version() >= Version.THIRD) {
+            return refused(cut, message, hold);
+        }
         try {
             Addressee heir = Addressee.of(cut, node.limits(), channel.to(), node.group(), message.letter());
             if (heir == null || !heir.shard().equals(channel.to())) {
