@@ -3,6 +3,7 @@ package dev.stillframe.core.group.catalog;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TypeHistory;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
@@ -15,23 +16,27 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link TypeHistory} of each service, up to the last release that a group has replaced. Each is a row of its state. */
+/**
+ * The {@link TypeHistory} of each service, up to the last release that a group has replaced. Each is a row of its state. One that
+ * was written under cluster version 2 may lack later releases, since a leader of 0.2.0 adds none.
+ */
 public final class PastTypes {
     private PastTypes() {}
 
     /** Notes a release that is being replaced, and the {@link Offers} that were made while it ran. */
-    public static void note(WritableRows state, Program retired) {
+    public static void note(WritableRows state, Program retired, long clusterVersion) {
         SortedSet<String> services = new TreeSet<>();
         retired.services().forEach(service -> services.add(service.name()));
         List<Offers.Offer> offers = Offers.of(state, retired.name());
         offers.forEach(offer -> services.addAll(offer.types().keySet()));
-        services.forEach(service -> note(state, retired, service, offers));
+        services.forEach(service -> note(state, retired, service, offers, clusterVersion));
     }
 
-    static void note(WritableRows state, Program retired, String service, List<Offers.Offer> offers) {
+    static void note(
+            WritableRows state, Program retired, String service, List<Offers.Offer> offers, long clusterVersion) {
         byte[] key = keyOf(service);
         byte[] row = of(state, retired.name(), service, retired, offers)
-                .write(new Encoder())
+                .write(new Encoder().bool(clusterVersion >= Version.THIRD))
                 .toBytes();
         if (!Arrays.equals(row, state.get(key))) {
             state.put(key, row);
@@ -45,7 +50,7 @@ public final class PastTypes {
 
     private static TypeHistory of(
             Rows state, String application, String service, @Nullable Program running, List<Offers.Offer> offers) {
-        TypeHistory stored = find(state, service);
+        TypeHistory stored = read(state, service, true);
         TypeHistory history =
                 stored != null && stored.application().equals(application) ? stored : new TypeHistory(application);
         offers.stream()
@@ -58,10 +63,18 @@ public final class PastTypes {
         return history;
     }
 
-    /** Null if no version of it has been replaced, or only by an earlier release of Stillframe. */
+    /** Null unless it is known to end with the last version that was replaced. */
     public static @Nullable TypeHistory find(Rows state, String service) {
+        return read(state, service, false);
+    }
+
+    private static @Nullable TypeHistory read(Rows state, String service, boolean evenIfBehind) {
         byte[] row = state.get(keyOf(service));
-        return row == null ? null : TypeHistory.read(new Decoder(row));
+        if (row == null) {
+            return null;
+        }
+        var in = new Decoder(row);
+        return in.bool() || evenIfBehind ? TypeHistory.read(in) : null;
     }
 
     /** No application has the empty name. */

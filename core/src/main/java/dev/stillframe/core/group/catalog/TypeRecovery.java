@@ -17,6 +17,7 @@ public final class TypeRecovery {
     private final Function<Release, @Nullable Placement> load;
     private final Predicate<Release> isUnloadable;
     private final Set<String> tried = new HashSet<>();
+    private final Set<String> recovered = new HashSet<>();
 
     /** {@code load} gives null until a release is loaded. */
     public TypeRecovery(Function<Release, @Nullable Placement> load, Predicate<Release> isUnloadable) {
@@ -25,13 +26,13 @@ public final class TypeRecovery {
     }
 
     /** Goes on with the search before a release is deployed, and returns whether it is over. {@code wrote} hears if the state must be kept. */
-    public boolean advance(WritableRows state, Release next, Runnable wrote) {
+    public boolean advance(WritableRows state, Release next, long clusterVersion, Runnable wrote) {
         for (String version : PastReleases.of(state, next).reversed()) {
             var past = new Release(next.application(), version, next.spread());
             List<String> unrecorded = Leftovers.of(state).services().stream()
                     .filter(service -> !service.dropped())
                     .map(Leftovers.Service::name)
-                    .filter(service -> PastTypes.find(state, service) == null)
+                    .filter(service -> !recovered.contains(service) && PastTypes.find(state, service) == null)
                     .toList();
             if (unrecorded.isEmpty() || Jars.find(state, past) == null || isUnloadable.test(past)) {
                 return true;
@@ -44,7 +45,10 @@ public final class TypeRecovery {
                 Program program = code.program();
                 unrecorded.stream()
                         .filter(service -> program.service(service) != null)
-                        .forEach(service -> PastTypes.note(state, program, service, List.of()));
+                        .forEach(service -> {
+                            PastTypes.note(state, program, service, List.of(), clusterVersion);
+                            recovered.add(service);
+                        });
                 tried.add(version);
                 wrote.run();
             }
@@ -55,5 +59,6 @@ public final class TypeRecovery {
     /** For when what it has written is lost. */
     public void restart() {
         tried.clear();
+        recovered.clear();
     }
 }

@@ -113,7 +113,8 @@ final class DeployJob implements Job {
             return false;
         }
         cut.whenDiscarded(recovery::restart);
-        boolean recovered = activating || recovery.advance(cut.writes(), release, cut::want);
+        boolean recovered = activating
+                || recovery.advance(cut.writes(), release, cut.run().regime().version(), cut::want);
         Placement placement = recovered ? leading.catalogs().placement(release) : null;
         long givingUpAt = ticket.deadlineAt() - (rereads.isReading(release) ? REPLY_MICROS : 0);
         if (givingUpAt <= leading.node().now() || Jars.find(cut.run().state(), release) == null) {
@@ -242,7 +243,7 @@ final class DeployJob implements Job {
         LeftKeys.forget(cut.writes(), placement, before.tablesFoundBy(placement));
         if (deployed != null) {
             LeftKeys.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
-            PastTypes.note(cut.writes(), deployed.program());
+            PastTypes.note(cut.writes(), deployed.program(), cut.run().regime().version());
         }
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));

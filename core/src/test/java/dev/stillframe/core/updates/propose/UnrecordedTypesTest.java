@@ -83,12 +83,19 @@ class UnrecordedTypesTest {
 
         assertThat(obstacles(next, letter)).singleElement().asString().contains("no record says which type");
 
-        PastTypes.note(state, next.program());
+        PastTypes.note(state, next.program(), Version.FIRST);
+        assertThat(obstacles(next, letter))
+                .as("0.2.0 may have run another since")
+                .isNotEmpty();
+
+        PastTypes.note(state, next.program(), Version.THIRD);
         assertThat(obstacles(next, letter)).isEmpty();
     }
 
-    @Test
-    void theLastJarThatHadTheServiceSaysWhichTypeTheyHave() throws InvalidApplication {
+    @ParameterizedTest
+    @CsvSource({"false, 2", "false, 3", "true, 2", "true, 3"})
+    void theLastJarThatHadTheServiceSaysWhichTypeTheyHave(boolean olderIsOnRecord, int clusterVersion)
+            throws InvalidApplication {
         byte[] doubles = jarOf("int id", "Double");
         byte[] integers = jarOf("int id", "Integer");
         Placement older = placementOf(doubles);
@@ -103,8 +110,12 @@ class UnrecordedTypesTest {
         byte[] cents = shardOf(writer).service().method("pay").argument().toBytes(500);
         var letter = new Letter("bank", "pay", cents, null, new byte[0], null);
 
+        if (olderIsOnRecord) {
+            PastTypes.note(state, older.program(), Version.FIRST);
+        }
         var recovery = new TypeRecovery(release -> release.equals(writer.release()) ? writer : older, _ -> false);
-        assertThat(recovery.advance(state, older.release(), () -> {})).isTrue();
+        assertThat(recovery.advance(state, older.release(), clusterVersion, () -> {}))
+                .isTrue();
 
         assertThat(obstacles(older, letter)).singleElement().asString().contains("from Integer to Double");
         assertThat(obstacles(writer, letter)).isEmpty();
