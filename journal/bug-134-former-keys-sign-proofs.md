@@ -20,8 +20,8 @@
 
 - **Cause.** A link asked for `cluster.key` and any certificate of the authority. Who the peer was, and of which generation, was its own word.
 - **Fix.** A certificate names its node's generation (`Holder`). From cluster version 3 a node checks that against its own roster before it
-  believes anything that the peer says. So the old machine's keys open no link, as that node, as its successor or as another. `rotate` also
-  refuses a folder from before a `replace`. Without TLS every node is on loopback, and there is no other machine.
+  believes anything that the peer says. So the old machine's keys open no link, as that node, as its successor or as another.
+  Without TLS every node is on loopback, and there is no other machine.
 - **Test.** `LinksTest.onlyTheLatestHolderOfASeatsCertificateIsHeard`, three of whose cases were seen to fail without the check, as did
   `replaced-machine-keeps-key`. That script was replaced: it gave a member's own folder the old `cluster.key`, which every member has, so only a
   rotation could pass it. It now uses all of the old machine's keys. `upgrade-after-replace` covers a successor that 0.2.0 certified.

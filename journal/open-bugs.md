@@ -77,7 +77,6 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | | `timers cancel --all` may miss a shard that moves meanwhile (six tries did not show it) |
 | | `reshard` allows `shardOf(Other.class, key) == cx.shard()`, though it changes what that means |
 | | If only groups that 0.2.0 added can vouch, `group remove` of one that is down may lose a removed service's rows |
-| | Without TLS, `rotate` is not refused from a copy of the folder from before a `replace` |
 | | The sandbox differs from plain Java in small ways, each seen once: a replaced exception loses its cause, a `Matcher` misses changes to its `StringBuilder`, `%h` differs, and `DateTimeFormatter.parse` refuses "UTC" |
 
 The work toward 0.3.0 also admits that P11 is not met at 120 groups, that 7% of pages timed out in a twenty-fold surge, that the drill fails from cold on 8 cores,

@@ -117,6 +117,20 @@ public final class AdminClient implements AutoCloseable {
         return nodes;
     }
 
+    /** A replacement begins no epoch. Nodes that run under the file's learn nothing from it, but refuse it if it lacks one. */
+    void requireKnownMachines(List<NodeStatus> nodes) {
+        List<Member> current = nodes.stream()
+                .filter(node -> node.epoch() == config.topology().epoch())
+                .map(NodeStatus::member)
+                .toList();
+        announceToAll(current, config.roster()).values().stream()
+                .filter(reason -> reason.endsWith(Roster.OUT_OF_DATE))
+                .findFirst()
+                .ifPresent(reason -> {
+                    throw new ClusterException("nothing was changed: " + reason);
+                });
+    }
+
     /** A node for a command that goes through the file's groups, and would miss any that it lacks. */
     int readyForEveryGroup() {
         int node = anyReadyOr(NodeStatus::leadsApart).node();

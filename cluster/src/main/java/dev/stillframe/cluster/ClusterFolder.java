@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -64,6 +65,15 @@ public record ClusterFolder(Path path, ClusterConfig config) {
                 .findFirst()
                 .orElseThrow(() -> new ClusterException("this needs the cluster's secret: copy any node's folder into "
                         + path + ", with its " + NodeFolder.CLUSTER_SECRET + " and without its data"));
+    }
+
+    /** Refuses a copy from before a step of a rotation that any of these nodes has taken. */
+    void requireLatestKeys(List<NodeStatus> nodes) {
+        long step = anyNode().rotationStep();
+        if (nodes.stream().anyMatch(node -> node.rotationStep() > step)) {
+            throw new ClusterException("the keys in " + anyNode().path() + " are out of date, since they have been"
+                    + " rotated. Use the copy of the cluster's folder in which `stillframe rotate` last ran");
+        }
     }
 
     public String adminKey() {

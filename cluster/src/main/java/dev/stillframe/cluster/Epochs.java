@@ -86,7 +86,7 @@ final class Epochs implements AutoCloseable {
         if (nodes.stream().anyMatch(node -> node.epoch() > topology().epoch())) {
             throw outOfDate();
         }
-        requireKnownMachines(nodes);
+        admin.requireKnownMachines(nodes);
         if (config().changes().unfinished().equals(Growth.UPGRADE)) {
             // The nodes may not yet run under a version that can agree, and nothing else may begin.
             return nodes;
@@ -100,20 +100,6 @@ final class Epochs implements AutoCloseable {
                             + " or use the command of Stillframe 0.2.0");
         }
         return nodes;
-    }
-
-    /** A replacement begins no epoch. Nodes that run under the file's learn nothing from it, but refuse it if it lacks one. */
-    private void requireKnownMachines(List<NodeStatus> nodes) {
-        List<Member> current = nodes.stream()
-                .filter(node -> node.epoch() == topology().epoch())
-                .map(NodeStatus::member)
-                .toList();
-        admin.announceToAll(current, config().roster()).values().stream()
-                .filter(reason -> reason.endsWith(Roster.OUT_OF_DATE))
-                .findFirst()
-                .ifPresent(reason -> {
-                    throw new ClusterException("nothing was changed: " + reason);
-                });
     }
 
     /** The upgrade to this version needs no agreement: it is the only change allowed, and the same whoever makes it. */
@@ -198,7 +184,7 @@ final class Epochs implements AutoCloseable {
 
     /** A new replica of an old group is blank. A new group starts with the applications that the others run. */
     private void writeNodes(ClusterFolder next, Map<Integer, byte[]> signingKeys) {
-        var issuer = new Issuer(folder);
+        var issuer = new Issuer(folder, admin.survey(config().members()));
         Topology later = next.config().topology();
         Checkpoint first = later.groupBound() > topology().groupBound() ? Founding.checkpointOf(founding()) : null;
         signingKeys.forEach((node, key) -> {

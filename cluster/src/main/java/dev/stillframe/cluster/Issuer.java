@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes folders for nodes that join a cluster which exists. Making one proves that the secrets for it are at hand. */
@@ -15,7 +16,8 @@ final class Issuer {
     private final int edition;
     private final @Nullable Authority authority;
 
-    Issuer(ClusterFolder cluster) {
+    Issuer(ClusterFolder cluster, List<NodeStatus> nodes) {
+        cluster.requireLatestKeys(nodes);
         path = cluster.path();
         NodeFolder model = cluster.anyNode();
         secrets = model.secrets();

@@ -10,6 +10,7 @@ import dev.stillframe.core.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.stream.Stream;
@@ -127,6 +128,24 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
         Stream.of(path.resolve(CLUSTER_SECRET), tlsCertificate(), authorityCertificate(), path.resolve(OLDEST_EDITION))
                 .forEach(file -> all.string(Files.exists(file) ? PrivateFile.read(file) : ""));
         return new Decoder(Sha256.of(all.toBytes())).i64() >>> 16;
+    }
+
+    /** A number that each step of any rotation raises, and that is the same in every folder which has had that step. */
+    public long rotationStep() {
+        Secrets secrets = secrets();
+        long retiredAtMs =
+                secrets.retired().isEmpty() ? 0 : secrets.retired().getFirst().lastFrame() / 1000;
+        long step =
+                retiredAtMs + secrets.next().size() + 2L * secrets.previous().size();
+        try {
+            return !Files.exists(tlsCertificate())
+                    ? step
+                    : step
+                            + (PemFile.certificates(authorityCertificate()).size() - 1)
+                            + 2L * (Edition.of(PemFile.certificate(tlsCertificate())) + oldestEdition());
+        } catch (GeneralSecurityException e) {
+            throw ClusterException.of("cannot read the certificates in " + path, e);
+        }
     }
 
     /** This node's Ed25519 private key. */

@@ -109,6 +109,10 @@ public record NodeStatus(Member member, JsonNode json) {
         return json.path("gauges").path("certified_generation").asInt();
     }
 
+    long rotationStep() {
+        return json.path("gauges").path("rotation_step").asLong();
+    }
+
     public long term() {
         return json.path("term").asLong();
     }

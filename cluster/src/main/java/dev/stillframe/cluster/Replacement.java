@@ -31,9 +31,9 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
             throw new ClusterException(id + " has no peer to take its state from. Use `stillframe restore`");
         }
         try (var admin = new AdminClient(cluster)) {
-            var issuer = new Issuer(cluster);
             List<NodeStatus> nodes =
                     admin.requireCurrent(admin.survey(cluster.config().members()));
+            var issuer = new Issuer(cluster, nodes);
             requireNoGroupAwaited(cluster.config(), nodes);
             List<NodeStatus> group =
                     admin.status(voter ? cluster.config().membersOf(groupOf(cluster, old)) : List.of(old));

@@ -221,13 +221,14 @@ public final class Rotation {
                 }
                 requireSameNodes(node);
             }
+            admin.requireKnownMachines(all);
+            folder.requireLatestKeys(all);
             return all;
         }
     }
 
     private NodeStatus requireSameNodes(NodeStatus node) {
-        if (node.epoch() > folder.config().topology().epoch()
-                || node.certifiedGeneration() > node.member().generation()) {
+        if (node.epoch() > folder.config().topology().epoch()) {
             throw new ClusterException("the cluster's nodes have changed. Run this again with the latest cluster.toml");
         }
         return node;

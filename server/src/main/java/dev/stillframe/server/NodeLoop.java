@@ -368,6 +368,7 @@ final class NodeLoop {
         gauges.put("stuck_threads", stalls.threads());
         gauges.put("keys_fingerprint", nodeKeys.fingerprint());
         gauges.put("certified_generation", (long) nodeKeys.tls().certifiedGeneration());
+        gauges.put("rotation_step", nodeKeys.rotationStep());
         gauges.put("stalls", stalls.total());
         return gauges;
     }

@@ -55,6 +55,38 @@ class OtherCopiesTest {
     }
 
     @Test
+    void aCopyFromBeforeARotationOrAReplacementHandsOutNoKeys() throws IOException {
+        Path folder = dir.resolve("cluster");
+        try (TestCluster cluster = TestCluster.start(TestCluster.plan(1, 3), folder)) {
+            Path unrotated = keysOf(folder, "unrotated");
+            run("rotate cluster-key", folder).output();
+            assertThat(run("rotate cluster-key --wait-s 2", unrotated).complaint())
+                    .contains("out of date");
+            assertThat(run("reader add --wait-s 2", unrotated).complaint()).contains("out of date");
+
+            Path unreplaced = keysOf(folder, "unreplaced");
+            cluster.nodes.kill(1);
+            assertThat(run("replace g0-r1 --host 127.0.0.1", unrotated).complaint())
+                    .contains("out of date");
+            run("replace g0-r1 --host 127.0.0.1", folder).output();
+            cluster.nodes.start(1);
+            eventually("it is ready", () -> cluster.admin().status(1).isReady());
+            assertThat(run("rotate cluster-key --wait-s 2", unreplaced).complaint())
+                    .contains("out of date");
+        }
+    }
+
+    private Path keysOf(Path folder, String name) throws IOException {
+        Path copy = dir.resolve(name);
+        try (var files = Files.walk(folder, 2)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, copy.resolve(folder.relativize(file).toString()));
+            }
+        }
+        return copy;
+    }
+
+    @Test
     void neitherARestartNorAReplacementAdmitsAGroupThatHasNotStarted() {
         var plan = TestCluster.plan(1, 2).withFirstPort(FreePorts.find(8));
         try (var nodes = LocalCluster.start(plan.create(dir.resolve("cluster")), TestCluster.OPTIONS)) {
