@@ -18,8 +18,11 @@ beside a new mark too. The message says to move `data/` away and copy again.
 
 A restored folder that had already run still replaced the only mark of 0.2.0's data, and `run-restore-over-old-data` then lost new
 messages. So a node now marks an issued folder as used by `identity-CLUSTER-NODE-used.toml`, and not by `identity.toml`.
-`MixedFilesTest.soIsOneThatHasAlreadyRunOverTheDataOfTheLastRelease` was seen to fail before. The script passes by the refusal, and with
-`CONTROL=1` goes on from the backup. Data of 0.1.0 has no mark, so a folder that has run, copied over that, still passes.
+`MixedFilesTest.soIsOneThatHasAlreadyRun` was seen to fail before. The script passes by the refusal, and with
+`CONTROL=1` goes on from the backup.
+
+Data of 0.1.0 has no mark, so a folder that had run, copied over that, still passed. A node that `init` or `restore` made has never seen that
+release's format, so it now refuses if its last segment or its last checkpoint has it. The same test's three cases of 0.1.0 were seen to fail before.
 
 ## Test
 
@@ -32,4 +35,4 @@ service, and `aNewClusterThatIsCopiedOverTheDataOfEitherReleaseIsRefused`. Both 
 
 ## Cost
 
-One more small file in `data/`, which 0.2.0 ignores.
+One more small file in `data/`, which 0.2.0 ignores. A start reads its last segment twice.

@@ -6,7 +6,8 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
-import dev.stillframe.core.group.log.Vote;
+import dev.stillframe.core.group.log.Log;
+import dev.stillframe.core.replica.Replica;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -62,8 +63,7 @@ public record Identity(
     /** Throws if any of the node's data is another's. Returns false if it does not say whose it is. */
     public static boolean check(NodeFolder folder, DataFolder data) throws IOException {
         Identity told = of(folder, false);
-        List<String> files = data.list();
-        List<String> marks = files.stream().filter(Identity::isMark).toList();
+        List<String> marks = data.list().stream().filter(Identity::isMark).toList();
         for (String mark : marks) {
             try {
                 read(data, mark).requireFits(told);
@@ -75,10 +75,16 @@ public record Identity(
             return false;
         }
         String used = marks.contains(NAME) ? NAME : told.usedName();
-        if (!marks.contains(used) && files.contains(Vote.FILE)) {
+        if (!marks.contains(used) && Log.isUsed(data)) {
             throw new ClusterException(folder.data() + " has been used, but has no " + NAME + " or " + used
                     + ", so a new folder may have been copied over another cluster's data. " + START_AFRESH
                     + ". If it has only lost that file, copy " + told.ownName() + " to the second name");
+        }
+        // A node that joined later may have copied such blocks from its group.
+        if (!marks.contains(NAME) && read(data, marks.getFirst()).epoch == 0 && Replica.holdsFirstFormat(data)) {
+            throw new ClusterException(
+                    folder.data() + " holds files of 0.1.0, which this cluster has never run, so it was"
+                            + " copied over another cluster's data. " + START_AFRESH);
         }
         for (String name : List.of(used, told.ownName())) {
             if (!marks.contains(name)) {

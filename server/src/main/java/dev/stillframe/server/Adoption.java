@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * Marks data that does not say whose it is: an empty folder, or one of release 0.1.0. That release stored no number of
- * groups, so the cluster file is judged by where the rows lie. What that leaves open takes an operator's word.
+ * groups, so the cluster file is judged by where the rows lie and the messages went. What that leaves open takes an operator's word.
  */
 final class Adoption {
     /** The file by which an operator vouches for the data beside it. */
@@ -52,11 +52,14 @@ final class Adoption {
                             + " away, and the node copies its group's state. Or if it is surely this node's, " + vouch);
         }
         List<String> rowless = replica.rowlessShards();
-        if (!rowless.isEmpty() && !hasPortsOfInit(folder.config())) {
-            throw new ClusterException(
-                    "cluster.toml places " + rowless.getFirst() + " here, which has no rows here, and"
-                            + " its ports are not those of `init` for these groups. If a group was struck from the file, put it"
-                            + " back. If it lists all that the cluster ever had, " + vouch);
+        String sign = !rowless.isEmpty() && !hasPortsOfInit(folder.config())
+                ? "the file places " + rowless.getFirst()
+                        + " here, which has no rows here, and its ports are not those of `init` for these groups"
+                : replica.signOfMoreGroups();
+        if (sign != null) {
+            throw new ClusterException("this data may be of more groups than cluster.toml has: " + sign
+                    + ". If a group was struck from the file, put it back. If it lists all that the cluster ever had, "
+                    + vouch);
         }
     }
 

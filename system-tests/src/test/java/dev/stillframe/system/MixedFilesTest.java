@@ -5,17 +5,22 @@ import static dev.stillframe.system.Starts.edit;
 import static dev.stillframe.system.Starts.refusalOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.cluster.Backup;
 import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.LocalCluster;
+import dev.stillframe.cluster.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node starts only from files that belong together, and says how to get there. */
 class MixedFilesTest {
@@ -64,11 +69,34 @@ class MixedFilesTest {
     }
 
     @Test
-    void soIsOneThatHasAlreadyRunOverTheDataOfTheLastRelease() throws IOException {
+    void soIsTheRestoreOfTheirBackup() throws IOException {
+        for (String release : List.of("e6bc0b3", "798790a")) {
+            Path hosts = copyOf(release);
+            Backup backup = Backup.open(RELEASED.resolve(release + "/backup"));
+            copyOver(
+                    backup.restore(TestCluster.plan(2, 1), dir.resolve(release + "-restored"))
+                            .path(),
+                    hosts);
+
+            assertThat(refusalOf(hosts.resolve("g0-r0"))).contains("another cluster", "Move data/ away");
+        }
+    }
+
+    /** Of 0.1.0, either the log or the checkpoint may have the highest number, and so be what a start goes on from. */
+    @ParameterizedTest
+    @CsvSource({"798790a, none", "e6bc0b3, none", "e6bc0b3, log-", "e6bc0b3, checkpoint-"})
+    void soIsOneThatHasAlreadyRun(String release, String outnumbered) throws IOException {
         Path tried = dir.resolve("tried");
         LocalCluster.start(TestCluster.plan(2, 1).create(tried), TestCluster.OPTIONS)
                 .close();
-        Path hosts = copyOf("798790a");
+        Path hosts = copyOf(release);
+        try (Stream<Path> files = Files.list(hosts.resolve("g0-r0/data"))) {
+            for (Path file : files.toList()) {
+                if (file.getFileName().toString().startsWith(outnumbered)) {
+                    Files.delete(file);
+                }
+            }
+        }
 
         copyOver(tried, hosts);
 
@@ -124,6 +152,20 @@ class MixedFilesTest {
         Files.move(dir.resolve("elsewhere"), folder.resolve("g1-r0"));
         LocalCluster.start(ClusterFolder.open(folder), TestCluster.OPTIONS).close();
         assertThat(folder.resolve("g0-r0/data/identity.toml")).content().contains("groups = 2");
+    }
+
+    @Test
+    void soItIsWithThePortsMovedToMatchSinceItsMessagesNameThatGroup() throws IOException {
+        Path folder = copyOf("e6bc0b3");
+        Files.move(folder.resolve("g1-r0"), dir.resolve("elsewhere"));
+        Member first = ClusterFolder.open(folder).config().member(0);
+        edit(
+                folder.resolve(ClusterFile.NAME),
+                text -> text.substring(0, text.lastIndexOf("[[nodes]]"))
+                        .replace("groups = 2\n", "groups = 1\n")
+                        .replaceAll("link_port = .*", "link_port = " + (first.httpPort() + 1)));
+
+        assertThat(refusalOf(folder.resolve("g0-r0"))).contains("messages", "struck from the file");
     }
 
     /** On free ports, laid out as {@code init} does. */

@@ -14,6 +14,7 @@ import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.ShardMover;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.LoneHost;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Answer;
@@ -122,6 +123,11 @@ class ReleasedFormatsTest {
         ClusterFolder restored =
                 Backup.open(released.resolve("backup")).restore(TestCluster.plan(2, 1), dir.resolve("restored"));
 
+        if (restored.config().topology().version() < Version.THIRD) {
+            assertThat(restored.node(0).data().resolve("vote"))
+                    .as("without it, the disk is blank to 0.2.0")
+                    .exists();
+        }
         try (TestCluster cluster = TestCluster.start(restored)) {
             assertHoldsEverything(cluster);
         }

@@ -6,13 +6,16 @@ import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.group.consensus.LogPosition;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Skew;
+import dev.stillframe.core.group.log.Log;
 import dev.stillframe.core.reads.export.Exports;
 import dev.stillframe.core.reads.read.Intake;
 import dev.stillframe.core.reads.read.Lane;
@@ -29,6 +32,7 @@ import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.metrics.Counters;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.survey.Survey;
+import dev.stillframe.core.updates.block.Block;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Deployer;
 import dev.stillframe.core.updates.submit.Outfitter;
@@ -75,6 +79,15 @@ public final class Replica {
     public static void format(Disk disk, Checkpoint first) throws IOException {
         Raft.format(disk, Applier.positionOf(Applier.blockOf(first)));
         Checkpoints.seed(disk, first);
+    }
+
+    /** Whether a start would go on from a log or a checkpoint of release 0.1.0. It changes nothing. */
+    public static boolean holdsFirstFormat(Disk disk) throws IOException {
+        return Log.lastPayloads(disk).stream().anyMatch(Block::isOfFormatOne)
+                || Checkpoints.lastHeader(disk)
+                        .map(bytes -> Header.read(new Decoder(bytes)))
+                        .filter(header -> header.format() == 1 && header.height() > 0)
+                        .isPresent();
     }
 
     /** Recovers what the host's disk holds. */
@@ -139,6 +152,11 @@ public final class Replica {
     /** After {@link #replay}: the shards that the placement puts here, and that have no rows here. */
     public List<String> rowlessShards() {
         return Strays.rowless(catalog(), voter().ledger.tip().state(), node.group());
+    }
+
+    /** After {@link #replay}: what in data of 0.1.0 speaks of more groups than the topology has, or null if nothing does. */
+    public @Nullable String signOfMoreGroups() {
+        return Strays.signOfMoreGroups(catalog(), voter().ledger.tip().state(), node.topology(), node.group());
     }
 
     /** After {@link #replay}: whether a release after 0.1.0 has added to its data. */

@@ -48,6 +48,23 @@ public final class CheckpointFile {
      */
     public static Checkpoint read(DiskFile file) throws IOException {
         Sections sections = new Sections(file);
+        Manifest manifest = readManifest(sections);
+        ChunkReader reader = new ChunkReader();
+        for (int i = 0; i < manifest.chunks(); i++) {
+            reader.read(sections.next());
+        }
+        if (sections.position != file.size()) {
+            throw new MalformedException("data follows the last chunk");
+        }
+        return manifest.verify(reader);
+    }
+
+    /** As {@link #read}, but only the header of its block. */
+    static byte[] readHeader(DiskFile file) throws IOException {
+        return readManifest(new Sections(file)).header();
+    }
+
+    private static Manifest readManifest(Sections sections) throws IOException {
         Decoder preamble = sections.next();
         if (!preamble.string().equals(FORMAT)) {
             throw new MalformedException("the file is not a checkpoint");
@@ -57,15 +74,7 @@ public final class CheckpointFile {
             throw new IOException("the checkpoint has format version " + version + ", but this release reads only "
                     + VERSION + ": run the release that wrote it, or a later one");
         }
-        Manifest manifest = Manifest.read(sections.next());
-        ChunkReader reader = new ChunkReader();
-        for (int i = 0; i < manifest.chunks(); i++) {
-            reader.read(sections.next());
-        }
-        if (sections.position != file.size()) {
-            throw new MalformedException("data follows the last chunk");
-        }
-        return manifest.verify(reader);
+        return Manifest.read(sections.next());
     }
 
     /** Into how many parts {@link #writePart} cuts the file. */

@@ -46,9 +46,22 @@ public final class Checkpoints {
         disk.syncFolder();
     }
 
+    /** The header of the last one's block, unless there is none or it is damaged. It changes nothing. */
+    public static Optional<byte[]> lastHeader(Disk disk) throws IOException {
+        List<String> names = finishedFiles(disk);
+        if (names.isEmpty()) {
+            return Optional.empty();
+        }
+        try (DiskFile file = disk.open(names.getLast())) {
+            return Optional.of(CheckpointFile.readHeader(file));
+        } catch (MalformedException _) {
+            return Optional.empty();
+        }
+    }
+
     /** The last checkpoint that was saved and is intact, with its root hash verified. Blocks, and deletes older ones. A damaged one stays until another is saved. */
     public @Nullable Checkpoint recover() throws IOException {
-        for (String name : finishedFiles().reversed()) {
+        for (String name : finishedFiles(disk).reversed()) {
             try (DiskFile file = disk.open(name)) {
                 Checkpoint checkpoint = CheckpointFile.read(file);
                 deleteBefore(name);
@@ -67,7 +80,7 @@ public final class Checkpoints {
     }
 
     private Optional<Checkpoint> readLast() throws IOException {
-        List<String> names = finishedFiles();
+        List<String> names = finishedFiles(disk);
         if (names.isEmpty()) {
             return Optional.empty();
         }
@@ -118,7 +131,7 @@ public final class Checkpoints {
         if (!writer.isDone()) {
             return false;
         }
-        List<String> older = finishedFiles();
+        List<String> older = finishedFiles(disk);
         long number = older.isEmpty() ? 1 : Long.parseLong(older.getLast().substring(PREFIX.length())) + 1;
         String name = nameOf(number);
         disk.rename(UNFINISHED, name);
@@ -131,7 +144,7 @@ public final class Checkpoints {
         return PREFIX + "0".repeat(12 - digits.length()) + digits;
     }
 
-    private List<String> finishedFiles() throws IOException {
+    private static List<String> finishedFiles(Disk disk) throws IOException {
         return disk.list().stream().filter(FINISHED.asMatchPredicate()).toList();
     }
 

@@ -4,6 +4,8 @@ import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A replica's entries and vote. Changes show at once, and become durable after a {@link #flush}. One write is under way
@@ -47,6 +49,31 @@ public final class Log {
         }
         Segments.writeFirst(disk, baseIndex, baseTerm);
         VoteFile.writeFirst(disk);
+    }
+
+    /** Also writes a new group's first vote where release 0.2.0 looks for it. That release takes a disk without one for blank. */
+    public static void exposeFirstVote(Disk disk) throws IOException {
+        VoteFile.write(disk, VoteFile.FIRST);
+    }
+
+    /** Whether a disk has the vote of a replica that has run. */
+    public static boolean isUsed(Disk disk) throws IOException {
+        return disk.list().contains(VoteFile.NAME)
+                && !(VoteFile.isFirst(disk) && Segment.list(disk).equals(List.of(Segments.FIRST)));
+    }
+
+    /** The entries of the last segment that has any. It changes nothing. */
+    public static List<byte[]> lastPayloads(Disk disk) throws IOException {
+        for (long number : Segment.list(disk).reversed()) {
+            List<byte[]> payloads = Segment.read(disk, number).slices().stream()
+                    .flatMap(slice -> Stream.of(slice.payloads()))
+                    .filter(payload -> payload.length > 0)
+                    .toList();
+            if (!payloads.isEmpty()) {
+                return payloads;
+            }
+        }
+        return List.of();
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.Optional;
 final class VoteFile {
     static final String NAME = Vote.FILE;
     private static final int MAGIC = 0x5346564F; // "SFVO"
+    static final Vote FIRST = new Vote(0, Vote.NOBODY, false);
 
     private VoteFile() {}
 
@@ -18,7 +19,12 @@ final class VoteFile {
 
     /** It has a name of its own, so that copying a new node's folder a second time overwrites no vote. */
     static void writeFirst(Disk disk) throws IOException {
-        write(disk, Vote.FIRST_FILE, new Vote(0, Vote.NOBODY, false));
+        write(disk, Vote.FIRST_FILE, FIRST);
+    }
+
+    /** Whether the vote is still the first one. */
+    static boolean isFirst(Disk disk) throws IOException {
+        return disk.list().contains(Vote.FIRST_FILE) && read(disk).equals(Optional.of(FIRST));
     }
 
     private static void write(Disk disk, String name, Vote vote) throws IOException {

@@ -28,7 +28,12 @@ public record Block(Header header, byte[] updates, Changes internal, Changes cha
 
     /** Whether an entry holds {@link Commands} instead, given the header before it. */
     public static boolean isOfFormatOne(byte[] payload, Header previous) {
-        return (payload.length == 0 ? previous.format() : payload[0]) == 1;
+        return payload.length == 0 ? previous.format() == 1 : isOfFormatOne(payload);
+    }
+
+    /** The same, for an entry that has bytes. */
+    public static boolean isOfFormatOne(byte[] payload) {
+        return payload[0] == 1;
     }
 
     /** Its changes share the array. */
