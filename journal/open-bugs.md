@@ -39,7 +39,6 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 23 | A restored folder that has already run, copied over data of 0.1.0, is not noticed |
 | 44 | A read takes a token of the lost history, as `forced-election-repeats-lost-run` shows. Refusing it as `bad_token` was not tried |
 | 47 | An empty disk takes the epoch of an unfinished `upgrade`, or of a command other than `group add` that 0.2.0 left unfinished |
-| 56 | A receipt from before cluster version 3 is sought only in the named shard and the first |
 | 65, 95 | An update that passes an id or the time to calls of over 250 ms can get `conflict` under load |
 | 73, 74 | A change of leader can restart a copy. A rebuild after a differing digest is not paced. A checkpoint's pin is never given up |
 | 96 | A method is refused on a node where three of its calls hang in work that the budget misses |
@@ -62,6 +61,7 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 240 | A record that is staged, its row deleted, and then put back in three updates loses its hidden fields |
 | 244 | A group that was added after the deployment forgets the old release by stamps alone |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl. Where all links are slow, large writes cost elections |
+| 277 | `timers` and `messages` commands miss a shard that moves away and back within one request |
 | 253 | `status` does not name the unfinished drop of a service that has no rows (seen once) |
 
 ## Suspected, or excused by the manual, and not yet shown
@@ -74,8 +74,6 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | | A read that stays in one group, sent to a voter of it, can fail while the only reader is overloaded, since it is relayed (seen once) |
 | | A backup of 0.2.0 that 0.3.0 restored is blank to nodes of 0.2.0, and then stays stuck (seen once) |
 | | Each follower of a table has its own ration of retries, and only the replica that is asked keeps a followed table's longer past |
-| | `timers cancel --all` may miss a shard that moves meanwhile (six tries did not show it) |
-| | `reshard` allows `shardOf(Other.class, key) == cx.shard()`, though it changes what that means |
 | | If only groups that 0.2.0 added can vouch, `group remove` of one that is down may lose a removed service's rows |
 | | The sandbox differs from plain Java in small ways, each seen once: a replaced exception loses its cause, a `Matcher` misses changes to its `StringBuilder`, `%h` differs, and `DateTimeFormatter.parse` refuses "UTC" |
 

@@ -85,7 +85,10 @@ public final class Program {
 
     /** The calls in its jar that may depend on how a service's shards are numbered. */
     public List<String> usesOfShardNumbers(byte[] jar, ServiceType service) {
-        return ShardNumbers.uses(jar, classOf(service));
+        return ShardNumbers.uses(
+                jar,
+                classOf(service),
+                services.stream().<Class<?>>map(this::classOf).toList());
     }
 
     /** Whether a service's code in its jar may cancel a timer. */

@@ -18,7 +18,7 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Finds the code that may depend on how one service's shards are numbered. Two uses are known not to: the test {@code
- * cx.shardOf(service, key) == cx.shard()}, and naming or seeing the shard of a read that touches no table.
+ * cx.shardOf(service, key) == cx.shard()} in that service's own code, and naming or seeing the shard of a read that touches no table.
  */
 public final class ShardNumbers {
     private static final String TAKES_TABLE = "(L" + Bytecode.API + "Table;";
@@ -26,6 +26,8 @@ public final class ShardNumbers {
     private static final String TAKES_UPDATE = "(L" + Bytecode.API + "Update;";
 
     private final String service;
+    private final Classes classes;
+    private final List<String> services;
     private final CallGraph graph;
 
     /** The service's updates, and its reads that touch a table. */
@@ -35,14 +37,20 @@ public final class ShardNumbers {
     private final Set<AbstractInsnNode> ownershipTests = new HashSet<>();
     private final Set<AbstractInsnNode> followed = new HashSet<>();
 
-    private ShardNumbers(Classes classes, String service) {
+    private ShardNumbers(Classes classes, String service, List<String> services) {
+        this.classes = classes;
+        this.services = services;
         this.service = service;
         this.graph = new CallGraph(classes, service);
     }
 
     /** Each such call and its place, in a jar that is known to load. */
-    public static List<String> uses(byte[] jar, Class<?> service) {
-        return new ShardNumbers(CallGraph.classesOf(jar), Type.getInternalName(service)).uses();
+    public static List<String> uses(byte[] jar, Class<?> service, List<Class<?>> services) {
+        return new ShardNumbers(
+                        CallGraph.classesOf(jar),
+                        Type.getInternalName(service),
+                        services.stream().map(Type::getInternalName).toList())
+                .uses();
     }
 
     private List<String> uses() {
@@ -53,12 +61,51 @@ public final class ShardNumbers {
                     .filter(each -> calls(each, "shard") && onlyTestsOwnership(code, flow, each))
                     .forEach(ownershipTests::add);
         }
-        return graph.all().stream().flatMap(this::usesIn).distinct().toList();
+        return Stream.concat(
+                        graph.all().stream().flatMap(this::usesIn),
+                        services.stream().flatMap(this::mixedTestsOf))
+                .distinct()
+                .toList();
+    }
+
+    /** The tests in one service's code that may compare its shard with another's, where this service is either. */
+    private Stream<String> mixedTestsOf(String runner) {
+        var own = new CallGraph(classes, runner);
+        return own.all().stream()
+                .filter(code -> isEntryOf(runner, code))
+                .map(own::reach)
+                .flatMap(reached -> reached.stream()
+                        .flatMap(code -> instructions(code)
+                                .filter(each -> calls(each, "shardOf") && ownershipTests.contains(each))
+                                .filter(test -> servicesNamedBy((MethodInsnNode) test, code, reached)
+                                        .anyMatch(named -> !named.equals(runner)
+                                                && (named.equals(service) || runner.equals(service))))
+                                .map(test -> "shardOf at " + Site.of(code.type(), code.method(), test))));
+    }
+
+    /** Unless the call has a constant, that is any which the same run loads and does not just count the shards of. */
+    private Stream<String> servicesNamedBy(MethodInsnNode call, Code code, Set<Code> reached) {
+        AbstractInsnNode source = new Flow(code.method()).lastButOne(call);
+        Stream<AbstractInsnNode> sources = source instanceof LdcInsnNode
+                ? Stream.of(source)
+                : reached.stream().flatMap(ShardNumbers::instructions).filter(each -> !calls(each.getNext(), "shards"));
+        return sources.<String>mapMulti((each, named) -> {
+                    if (each instanceof LdcInsnNode constant && constant.cst instanceof Type type) {
+                        named.accept(type.getInternalName());
+                    }
+                })
+                .filter(services::contains);
+    }
+
+    private static boolean isEntryOf(String service, Code code) {
+        return code.type().name.equals(service)
+                && (code.method().desc.startsWith(TAKES_UPDATE)
+                        || code.method().desc.startsWith(TAKES_READ));
     }
 
     private void noteIfStateful(Code code) {
         boolean updates = code.method().desc.startsWith(TAKES_UPDATE);
-        if (code.type().name.equals(service) && (updates || code.method().desc.startsWith(TAKES_READ))) {
+        if (isEntryOf(service, code)) {
             Set<Code> reached = graph.reach(code);
             if (updates
                     || reached.stream()

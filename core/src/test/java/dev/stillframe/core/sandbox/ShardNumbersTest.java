@@ -73,6 +73,25 @@ class ShardNumbersTest {
                         "shardOf in fixed");
     }
 
+    @Test
+    void aTestOfOneServicesKeysAgainstAnothersShardIsAUseOfBoth() throws InvalidApplication {
+        String direct =
+                "public static boolean mine(Read cx, int id) { return cx.shardOf(%s.class, id) == cx.shard(); }";
+        String helper =
+                "static boolean owns(Read cx, Class<?> type, int id) { return cx.shardOf(type, id) == cx.shard(); }";
+        String helped = "public static boolean mine(Read cx, int id) { return Prices.owns(cx, %s.class, id); }";
+
+        assertThat(uses("", direct.formatted("Prices")))
+                .singleElement()
+                .asString()
+                .contains("shardOf", "mine");
+        assertThat(uses(direct.formatted("Other"), "")).hasSize(1);
+        assertThat(uses(helper, helped.formatted("Prices"))).hasSize(1);
+        assertThat(uses(helper + helped.formatted("Other"), "")).hasSize(1);
+        assertThat(uses(helper + helped.formatted("Prices"), helped.formatted("Other")))
+                .isEmpty();
+    }
+
     private static List<String> uses(String inPrices, String inOther) throws InvalidApplication {
         byte[] jar = TestJars.compile(SOURCE.formatted(inPrices, inOther));
         Program program = Program.load(jar, 1);

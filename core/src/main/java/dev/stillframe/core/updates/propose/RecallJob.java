@@ -66,14 +66,26 @@ record RecallJob(Ticket ticket, Request request, @Nullable String layout) implem
             return cut.findReceipt(shard, key);
         }
         Receipt receipt = serviceOf(shard).equals(serviceOf(request.service())) ? cut.findReceipt(shard, key) : null;
-        return receipt != null && (layout != null || receipt.shardKeyHash().isPresent()) ? receipt : null;
+        return receipt != null && (layout != null || wentByShardKey(receipt, shard)) ? receipt : null;
+    }
+
+    /** A receipt from before cluster version 3 does not say, but a call that names no shard has no other way there. */
+    private boolean wentByShardKey(Receipt receipt, String shard) {
+        return receipt.shardKeyHash().isPresent()
+                || (isOld(receipt.fingerprint()) && request.service().equals(serviceOf(shard)));
+    }
+
+    private static boolean isOld(Fingerprint fingerprint) {
+        return fingerprint.salt() == Fingerprint.UNSALTED;
     }
 
     private static String serviceOf(String name) {
         return SHARD_NUMBER.matcher(name).replaceFirst("");
     }
 
+    /** An old one keeps neither its caller nor its method. */
     private boolean isAlike(Fingerprint first) {
-        return first.caller().equals(request.caller()) && first.method().equals(request.method());
+        return isOld(first)
+                || (first.caller().equals(request.caller()) && first.method().equals(request.method()));
     }
 }

@@ -8,6 +8,8 @@ import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Json;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,6 +28,7 @@ final class TriageJob implements Job {
 
     private @Nullable FailedMessage last;
     private long count;
+    private boolean passedOver;
 
     TriageJob(Leading leading, Ticket ticket, Triage triage) {
         this.leading = leading;
@@ -61,7 +64,14 @@ final class TriageJob implements Job {
                     .filter(shard -> !Move.isPaused(state, shard))
                     .forEach(shard -> FailedMessages.clearDiscarded(cut.writes(), shard));
         }
-        cut.reply(ticket, counted(count));
+        cut.reply(
+                ticket,
+                passedOver
+                        ? new Failure(
+                                Code.UNAVAILABLE,
+                                count
+                                        + " were taken, but some are in a shard that is being handed over or resharded: try again")
+                        : counted(count));
         return true;
     }
 
@@ -70,6 +80,7 @@ final class TriageJob implements Job {
         String shard = failed.message().channel().to();
         Reshard reshard = Reshard.of(cut.run().state());
         if (Move.isPaused(cut.run().state(), shard) || (reshard != null && reshard.holds(shard))) {
+            passedOver |= !Move.isPartial(cut.run().state(), shard);
             return;
         }
         FailedMessages.remove(cut.writes(), failed);
