@@ -4,7 +4,6 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.work.Suspicion;
-import dev.stillframe.core.reads.export.Exported;
 import dev.stillframe.core.reads.feed.Blocks;
 import dev.stillframe.core.reads.feed.ProvenPiece;
 import dev.stillframe.core.reads.feed.RelaySubscribe;
@@ -72,7 +71,7 @@ final class Dispatcher {
             case RELAY_SUBSCRIBE -> protocols.feeds.receive(from, RelaySubscribe.read(in));
             case TABLE_SIZES -> protocols.feeds.receive(from, TableSizes.read(in));
             case PROVEN_PIECE -> protocols.feeds.receive(from, ProvenPiece.read(in));
-            case EXPORTED -> protocols.exports.receive(from, Exported.read(in));
+            case EXPORTED -> protocols.exports.receive(from, in);
             case ATTEST -> protocols.proofs.receive(from, Attest.read(in));
             case ATTESTED -> protocols.proofs.receive(from, Attested.read(in));
             case SETTLED -> protocols.submissions.receive(Settled.read(in));

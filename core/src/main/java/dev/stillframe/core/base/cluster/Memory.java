@@ -47,6 +47,12 @@ public final class Memory {
     /** Those of them that {@link Holder#OUTGOING} counts. */
     private static final int COPIES_OUTGOING = 3;
 
+    /** A follower's JSON is on one node's heap twice while it is made, once while it is gathered, and twice as it arrives. */
+    private static final int COPIES_OF_AN_EXPORT = 5;
+
+    /** Enough for a page of rows, or for a large value as JSON. */
+    private static final long LEAST_EXPORT_BYTES = 5 << 20;
+
     /** What takes from the room. */
     public enum Holder {
         CHAINS,
@@ -145,6 +151,15 @@ public final class Memory {
         long carriedBytes = held[Holder.OUTGOING.ordinal()] / COPIES_OUTGOING * COPIES_IN_A_BLOCK;
         long spareBytes = heapBytes - stateBytes - recentBytes - codeBytes - pinnedBytes() - carriedBytes;
         return Math.max(SMALL_CALL_BYTES, spareBytes / COPIES_IN_A_BLOCK);
+    }
+
+    /**
+     * What a node may make for followers at once, and also what it may gather for them. That ends within seconds, so it borrows
+     * whatever nothing else holds, and keeps out no call.
+     */
+    public long exportBytes() {
+        long spareBytes = heapBytes - stateBytes - recentBytes - codeBytes - heldBytes;
+        return Math.clamp(spareBytes / COPIES_OF_AN_EXPORT, LEAST_EXPORT_BYTES, 2 * answerBytes());
     }
 
     /** What reads may borrow, since they end within seconds: half of what is unused of the shares for the recent past. */

@@ -1,6 +1,7 @@
 package dev.stillframe.core.reads.export;
 
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Response;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * stamps may be out of order. So rows inside such a doubt are refused, and changes are gathered on until they are past it.
  */
 final class Export {
-    private static final long MOST_BYTES = 16 << 20;
     /** Changes that are past this at the deadline would not all arrive in another try either. */
     private static final long MANY_BYTES = 1 << 20;
 
@@ -38,6 +38,11 @@ final class Export {
     private Gathering gathering;
     private Gathering.@Nullable Whole whole;
     private long changeBytes;
+    private long changeHeapBytes;
+
+    /** The part of that which the gathering holds too. */
+    private long takenBytes;
+
     private boolean more;
     private long seekAt;
     private long gatherAt;
@@ -61,12 +66,26 @@ final class Export {
         this.gathering = new Gathering(node, informants, ask, deadlineAt);
     }
 
-    Gathering gathering() {
-        return gathering;
+    /** That of the messages which it waits for. */
+    long id() {
+        return gathering.id();
     }
 
+    /** What it holds of the heap. */
     long bytes() {
-        return whole == null ? gathering.bytes() + changeBytes : Math.max(gathering.bytes(), changeBytes);
+        return whole == null ? gathering.bytes() + changeHeapBytes : gathering.bytes() + changeHeapBytes - takenBytes;
+    }
+
+    /** Keeps within {@code roomBytes}, and within one answer, as far as changes can be left for a later request. */
+    void receive(int from, Exported part, long roomBytes) {
+        if (whole == null) {
+            gathering.receive(
+                    from, part, Math.min(roomBytes - changeHeapBytes, Exported.MOST_JSON_BYTES - changeBytes));
+        }
+    }
+
+    Failure tooLarge() {
+        return Pages.tooLarge(ask);
     }
 
     /** Null until there is a response. */
@@ -99,8 +118,9 @@ final class Export {
                     .sorted(Comparator.comparingLong(Exported.Line::stamp))
                     .toList();
             changes.addAll(lines);
-            changeBytes +=
-                    lines.stream().mapToLong(line -> line.json().length()).sum();
+            changeBytes += Exported.jsonBytesOf(lines);
+            takenBytes = Exported.heapBytesOf(lines);
+            changeHeapBytes += takenBytes;
         }
         return found;
     }
@@ -112,7 +132,8 @@ final class Export {
             return null;
         }
         return verdict == Verdict.STAND
-                ? Pages.ofRows(page.parts().getFirst(), ask.frame(), tokens)
+                ? Pages.ofRows(
+                        ask, page.parts().getFirst(), tokens, node.memory().answerBytes())
                 : Pages.outOfOrder(ask);
     }
 
@@ -122,9 +143,10 @@ final class Export {
                 ? Verdict.STAND
                 : frames.orders(upTo, touched());
         if (verdict == Verdict.STAND) {
-            return Pages.ofChanges(changes, upTo, more, tokens);
+            return Pages.ofChanges(
+                    ask, changes, upTo, more, tokens, node.memory().answerBytes());
         }
-        if (verdict == Verdict.RUN && changeBytes > MOST_BYTES) {
+        if (verdict == Verdict.RUN && changeBytes > Exported.MOST_JSON_BYTES) {
             return Pages.outOfOrder(ask);
         }
         await(upTo);
@@ -132,7 +154,7 @@ final class Export {
             whole = null;
             long id = node.host().random().nextLong();
             gathering = new Gathering(
-                    node, informants, new AskExport(id, ask.service(), ask.table(), upTo, null, true), deadlineAt);
+                    node, informants, new AskExport(id, ask.service(), ask.table(), upTo, null, true, 0), deadlineAt);
             node.timers().wakeIn(0);
         }
         return null;

@@ -1,6 +1,8 @@
 package dev.stillframe.core.reads.export;
 
 import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
@@ -8,7 +10,7 @@ import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.reads.fetch.OwnRows;
-import dev.stillframe.core.runtime.host.Worker;
+import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +18,15 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Answers other nodes' {@link AskExport}s from this group's certified state and recent changes. */
 public final class ExportServer {
     private static final int MOST_JOBS = 2;
+
+    /** What any job may hold. One that needs more is run again with all of the node's room for followers, one at a time. */
+    private static final long USUAL_BYTES = 2 << 20;
 
     /** Unless somebody asks, changes are sorted this many at a time, while the code for it is in the cache. */
     private static final long GATHERED_MICROS = 400_000;
@@ -31,6 +38,8 @@ public final class ExportServer {
     private final ChangeLog log;
     private final BooleanSupplier inTouch;
     private int jobs;
+    private boolean roomTaken;
+    private @Nullable Runnable waitingForRoom;
 
     public ExportServer(Node node, OwnRows own, Ledger ledger, Catalogs catalogs, BooleanSupplier inTouch) {
         this.node = node;
@@ -84,6 +93,8 @@ public final class ExportServer {
             giveRows(from, ask, page);
         } else if (table.since() > ask.frame() && !ask.byTenure()) {
             decline(from, ask, Exported.Outcome.TOO_OLD);
+        } else if (table.since() > ask.frame() && ask.firstRow() > 0) {
+            decline(from, ask, Exported.Outcome.NOT_NOW);
         } else {
             giveChanges(from, ask, table, code);
         }
@@ -107,8 +118,9 @@ public final class ExportServer {
         } else if (table == null) {
             decline(to, ask, Exported.Outcome.ELSEWHERE);
         } else {
-            Extract extract = new Extract(ask, code, table, node.group(), node.limits());
-            answer(to, ask, () -> extract.rows(state, page));
+            int group = node.group();
+            Limits limits = node.limits();
+            answer(to, ask, room -> new Extract(ask, code, table, group, limits, room).rows(state, page));
         }
     }
 
@@ -129,11 +141,14 @@ public final class ExportServer {
         boolean more = upTo < log.reached();
         var custody = new Exported.Custody(table.since(), table.tenures(from, log.reached()), List.of());
         TableType type = Objects.requireNonNull(Extract.tableOf(code, ask.service(), ask.table()));
-        Extract extract = new Extract(ask, code, type, node.group(), node.limits());
+        int group = node.group();
+        Limits limits = node.limits();
+        LongFunction<Exported> job =
+                room -> new Extract(ask, code, type, group, limits, room).changes(blocks, upTo, more, custody);
         if (blocks.isEmpty()) {
-            node.send(to, extract.changes(blocks, upTo, more, custody));
+            node.send(to, job.apply(0));
         } else {
-            answer(to, ask, () -> extract.changes(blocks, upTo, more, custody));
+            answer(to, ask, job);
         }
     }
 
@@ -141,15 +156,41 @@ public final class ExportServer {
         node.send(to, Exported.of(ask.id(), outcome));
     }
 
-    private void answer(int to, AskExport ask, Worker.Job<Exported> job) {
+    /** @param job makes the answer within so much of the heap */
+    private void answer(int to, AskExport ask, LongFunction<Exported> job) {
         if (jobs >= MOST_JOBS) {
             decline(to, ask, Exported.Outcome.NOT_NOW);
             return;
         }
         jobs++;
-        node.host().fillWorker().submit(job, part -> {
-            jobs--;
-            node.send(to, part);
+        node.host().fillWorker().submit(() -> job.apply(USUAL_BYTES), part -> {
+            if (part.outcome() != Exported.Outcome.LACKING) {
+                finish(to, part.encoded());
+            } else if (roomTaken) {
+                waitingForRoom = () -> answerWithAllRoom(to, job);
+            } else {
+                answerWithAllRoom(to, job);
+            }
         });
+    }
+
+    private void answerWithAllRoom(int to, LongFunction<Exported> job) {
+        roomTaken = true;
+        long roomBytes = node.memory().exportBytes();
+        node.host().fillWorker().submit(() -> job.apply(roomBytes).encoded(), part -> {
+            finish(to, part);
+            roomTaken = false;
+            // There are only two jobs, so no more than one waits.
+            Runnable next = waitingForRoom;
+            waitingForRoom = null;
+            if (next != null) {
+                next.run();
+            }
+        });
+    }
+
+    private void finish(int to, Encoder part) {
+        jobs--;
+        node.outbox().send(to, Tag.EXPORTED, part);
     }
 }

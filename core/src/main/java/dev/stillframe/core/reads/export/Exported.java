@@ -3,17 +3,21 @@ package dev.stillframe.core.reads.export;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One group's part of a table's rows or changes.
  *
- * @param upTo for changes, the stamp through which these are all
+ * @param upTo for changes, the stamp through which these are all. Lines with a later one are a piece of the next block
  * @param next for rows, the page after these, or null if they are the table's last
- * @param custody what they are a part of. Release 0.2.0 neither writes nor reads this
+ * @param custody what they are a part of. Release 0.2.0 neither writes nor reads this or what follows
+ * @param firstRow how many changes of the first block were left out, as asked
  */
 public record Exported(
         long id,
@@ -21,7 +25,13 @@ public record Exported(
         long upTo,
         List<Line> lines,
         @Nullable Page next,
-        @Nullable Custody custody) implements LinkMessage {
+        @Nullable Custody custody,
+        int firstRow)
+        implements LinkMessage {
+    /** The most JSON of one row, or of the changes of one block, which no client gets in parts. */
+    static final long MOST_JSON_BYTES = 16 << 20;
+
+    private static final int LINE_OVERHEAD_BYTES = 64;
     private static final Outcome[] OUTCOMES = Outcome.values();
 
     /** How it went. */
@@ -46,21 +56,75 @@ public record Exported(
      */
     record Custody(long since, List<Tenure> tenures, List<Integer> groups) {}
 
-    /** A row or a change, as a JSON object. */
-    public record Line(long stamp, String json) {}
+    /** A row or a change, as a JSON object in UTF-8. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Line(long stamp, byte[] json) {}
 
     static Exported of(long id, Outcome outcome) {
-        return new Exported(id, outcome, 0, List.of(), null, null);
+        return new Exported(id, outcome, 0, List.of(), null, null, 0);
     }
 
     static Exported lacking(long id, String reason) {
-        return new Exported(id, Outcome.LACKING, 0, List.of(new Line(0, reason)), null, null);
+        Line line = new Line(0, reason.getBytes(StandardCharsets.UTF_8));
+        return new Exported(id, Outcome.LACKING, 0, List.of(line), null, null, 0);
+    }
+
+    /** What a line of this length takes of the heap. */
+    static long heapBytesOf(long length) {
+        return LINE_OVERHEAD_BYTES + HeapBytes.of(length);
+    }
+
+    static long heapBytesOf(List<Line> lines) {
+        return lines.stream().mapToLong(line -> heapBytesOf(line.json().length)).sum();
+    }
+
+    static long jsonBytesOf(List<Line> lines) {
+        return lines.stream().mapToLong(line -> line.json().length).sum();
+    }
+
+    /** What can be learnt of a message without building it. */
+    record Outline(long id, long heapBytes) {
+        /** Leaves the decoder where it is. */
+        static Outline of(Decoder message) {
+            Decoder in = new Decoder(message.buffer(), message.position(), message.remaining());
+            long id = in.i64();
+            in.oneOf(OUTCOMES);
+            in.i64();
+            long heapBytes = 0;
+            for (int left = in.count(); left > 0; left--) {
+                in.i64();
+                int length = in.count();
+                in.skip(length);
+                heapBytes += heapBytesOf(length);
+            }
+            return new Outline(id, heapBytes);
+        }
+    }
+
+    /** Whether its changes are only the start of a block, which is stamped just after {@link #upTo}. */
+    boolean isUnfinished() {
+        return outcome == Outcome.SOME && !lines.isEmpty() && lines.getLast().stamp() > upTo;
+    }
+
+    /** Whether that is the next piece of this unfinished block. */
+    boolean goesOnWith(Exported piece) {
+        return isUnfinished()
+                && piece.firstRow == lines.size()
+                && !piece.lines.isEmpty()
+                && piece.lines.stream().allMatch(line -> line.stamp() == upTo + 1);
+    }
+
+    /** It ends with that block, since this custody may reach no further. */
+    Exported plus(Exported piece) {
+        List<Line> both = new ArrayList<>(lines);
+        both.addAll(piece.lines);
+        return new Exported(id, Outcome.SOME, piece.isUnfinished() ? upTo : upTo + 1, both, null, custody, 0);
     }
 
     /** Only the changes that are stamped before this. */
     Exported before(long stamp) {
         List<Line> earlier = lines.stream().filter(line -> line.stamp() < stamp).toList();
-        return new Exported(id, Outcome.SOME, stamp - 1, earlier, null, custody);
+        return new Exported(id, Outcome.SOME, stamp - 1, earlier, null, custody, 0);
     }
 
     /** The stamp before which the replica knows nothing. */
@@ -77,11 +141,21 @@ public record Exported(
                 in.i64(),
                 in.oneOf(OUTCOMES),
                 in.i64(),
-                in.list(line -> new Line(line.i64(), line.string())),
+                in.list(line -> new Line(line.i64(), line.bytes())),
                 in.bool() ? Page.read(in) : null,
                 in.remaining() > 0
                         ? new Custody(in.i64(), in.list(Tenure::read), in.list(_ -> in.below(Topology.MOST_GROUPS)))
-                        : null);
+                        : null,
+                in.remaining() > 0 ? in.below(Integer.MAX_VALUE) : 0);
+    }
+
+    /** In a buffer that never has to grow, which would be one more copy. */
+    Encoder encoded() {
+        Encoder frame = new Encoder();
+        new Exported(id, outcome, upTo, List.of(), next, custody, firstRow).write(frame);
+        Encoder out = new Encoder(Math.toIntExact(frame.size() + jsonBytesOf(lines) + 16L * (lines.size() + 1)));
+        write(out);
+        return out;
     }
 
     @Override
@@ -94,7 +168,7 @@ public record Exported(
         out.i64(id)
                 .varint(outcome.ordinal())
                 .i64(upTo)
-                .list(lines, (line, to) -> to.i64(line.stamp()).string(line.json()));
+                .list(lines, (line, to) -> to.i64(line.stamp()).bytes(line.json()));
         out.bool(next != null);
         if (next != null) {
             next.write(out);
@@ -102,7 +176,8 @@ public record Exported(
         if (custody != null) {
             out.i64(custody.since())
                     .list(custody.tenures(), Tenure::write)
-                    .list(custody.groups(), (group, to) -> to.varint(group));
+                    .list(custody.groups(), (group, to) -> to.varint(group))
+                    .varint(firstRow);
         }
     }
 }

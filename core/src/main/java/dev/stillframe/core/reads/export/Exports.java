@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.export;
 
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
@@ -58,26 +59,42 @@ public final class Exports {
         }
     }
 
-    public void receive(int from, Exported answer) {
+    /** Takes an {@link Exported}, which is built only if it could be held. */
+    public void receive(int from, Decoder message) {
+        Exported.Outline outline = Exported.Outline.of(message);
         Open asked = open.stream()
-                .filter(each -> each.export().gathering().id() == answer.id())
+                .filter(each -> each.export().id() == outline.id())
                 .findAny()
                 .orElse(null);
         if (asked == null) {
             return;
         }
-        asked.export().gathering().receive(from, answer);
-        long heldBytes = open.stream().mapToLong(each -> each.export().bytes()).sum();
-        long roomBytes = node.memory().answerBytes() * 2;
-        if (heldBytes > roomBytes) {
-            open.remove(asked);
-            asked.done()
-                    .accept(
-                            asked.export().bytes() > roomBytes
-                                    ? Pages.tooManyAtOnce()
-                                    : new Failure(
-                                            Code.OVERLOADED, "this node has no room for more of any table at present"));
+        long roomBytes = node.memory().exportBytes();
+        if (outline.heapBytes() <= roomBytes) {
+            asked.export().receive(from, Exported.read(message), roomBytes);
         }
+        if (Math.max(outline.heapBytes(), asked.export().bytes()) > roomBytes) {
+            end(asked, asked.export().tooLarge());
+        }
+        shedTo(roomBytes);
+    }
+
+    /** The latest give way, so that of requests which do not fit together one is always answered. */
+    private void shedTo(long roomBytes) {
+        long keptBytes = 0;
+        for (Open each : List.copyOf(open)) {
+            long bytes = each.export().bytes();
+            if (keptBytes + bytes > roomBytes) {
+                end(each, new Failure(Code.OVERLOADED, "this node has no room for more of any table at present"));
+            } else {
+                keptBytes += bytes;
+            }
+        }
+    }
+
+    private void end(Open asked, Response response) {
+        open.remove(asked);
+        asked.done().accept(response);
     }
 
     public void turn() {
@@ -87,8 +104,7 @@ public final class Exports {
         for (Open asked : List.copyOf(open)) {
             Response response = asked.export().advance();
             if (response != null) {
-                open.remove(asked);
-                asked.done().accept(response);
+                end(asked, response);
             }
         }
     }
@@ -128,7 +144,7 @@ public final class Exports {
             }
         };
         LongConsumer start = at -> {
-            AskExport ask = new AskExport(node.host().random().nextLong(), service, table, at, page, true);
+            AskExport ask = new AskExport(node.host().random().nextLong(), service, table, at, page, true, 0);
             open.add(new Open(new Export(node, informants, frames, tokens, ask, judged, deadlineAt), counted));
             node.timers().wakeIn(0);
         };

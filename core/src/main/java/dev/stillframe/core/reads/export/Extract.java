@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.export;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Decoder;
@@ -12,8 +13,8 @@ import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.call.Code;
-import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Refusal;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,8 +31,14 @@ final class Extract {
     private static final int PAGE_BYTES = 512 << 10;
     static final int CHANGES_BYTES = 128 << 10;
 
-    /** A block is never split, and JSON can be any number of times longer than its row. A block past this is refused. */
-    private static final long MOST_BYTES = 16 << 20;
+    /** JSON can be any number of times longer than its row, and other messages wait behind it on a link. */
+    private static final int PAGE_JSON_BYTES = 1 << 20;
+
+    private static final int PIECE_BYTES = 256 << 10;
+    private static final int MOST_SHOWN_BYTES = 16 << 10;
+    private static final byte[] BEFORE_VALUE = utf8(",\"value\":");
+    private static final byte[] BEFORE_DELETED = utf8(",\"deleted\":");
+    private static final byte[] DELETED = utf8("true");
 
     private final AskExport ask;
     private final List<Shard> shards;
@@ -40,9 +47,13 @@ final class Extract {
     private final int group;
     private final Limits limits;
     private final List<Exported.Line> lines = new ArrayList<>();
+    private final long roomBytes;
     private long bytes;
+    private long heapBytes;
 
-    Extract(AskExport ask, Catalog code, TableType table, int group, Limits limits) {
+    /** @param roomBytes what its lines may take of the heap */
+    Extract(AskExport ask, Catalog code, TableType table, int group, Limits limits, long roomBytes) {
+        this.roomBytes = roomBytes;
         this.ask = ask;
         this.shards = Objects.requireNonNull(code.service(ask.service()));
         this.generation = code.homes().generationOf(ask.service());
@@ -74,12 +85,14 @@ final class Extract {
         byte[] from = new Encoder().raw(prefix).raw(page.from()).toBytes();
         List<Entry> rows = state.scan(from, StateKeys.after(prefix), PAGE_ROWS, PAGE_BYTES, false);
         int taken = 0;
-        for (; taken < rows.size() && bytes < MOST_BYTES / 8; taken++) {
+        for (; taken < rows.size() && bytes < PAGE_JSON_BYTES; taken++) {
             Entry row = rows.get(taken);
             String lacking =
                     add(0, shard.index(), Arrays.copyOfRange(row.key(), prefix.length, row.key().length), row.value());
-            if (lacking != null) {
+            if (lacking != null && taken == 0) {
                 return Exported.lacking(ask.id(), lacking);
+            } else if (lacking != null) {
+                break;
             }
         }
         Page next = page.shard() + 1 < shards.size() ? new Page(generation, page.shard() + 1, new byte[0]) : null;
@@ -94,7 +107,8 @@ final class Extract {
                 0,
                 lines,
                 next,
-                new Exported.Custody(Long.MIN_VALUE, List.of(), groups));
+                new Exported.Custody(Long.MIN_VALUE, List.of(), groups),
+                0);
     }
 
     /**
@@ -104,62 +118,96 @@ final class Extract {
      */
     Exported changes(SortedMap<Long, byte[]> blocks, long upTo, boolean more, Exported.Custody custody) {
         for (Map.Entry<Long, byte[]> block : blocks.entrySet()) {
-            if (bytes >= CHANGES_BYTES) {
-                return new Exported(ask.id(), Exported.Outcome.SOME, block.getKey() - 1, lines, null, custody);
+            long stamp = block.getKey();
+            int earlier = lines.size();
+            if (earlier > 0 && (bytes >= CHANGES_BYTES || ask.firstRow() > 0)) {
+                return someBefore(stamp, lines, custody);
             }
-            for (Decoder rows = new Decoder(block.getValue()); rows.remaining() > 0; ) {
+            Decoder rows = new Decoder(block.getValue());
+            for (int row = 0; rows.remaining() > 0; row++) {
+                if (row < ask.firstRow()) {
+                    skip(rows);
+                    continue;
+                }
+                boolean mayCut = ask.byTenure() && !lines.isEmpty();
+                boolean full = mayCut && bytes >= PIECE_BYTES;
                 String lacking =
-                        add(block.getKey(), (int) rows.varint(), rows.bytes(), rows.bool() ? rows.bytes() : null);
-                if (lacking != null) {
+                        full ? null : add(stamp, (int) rows.varint(), rows.bytes(), rows.bool() ? rows.bytes() : null);
+                if (lacking != null && !mayCut && earlier == 0) {
                     return Exported.lacking(ask.id(), lacking);
+                } else if (full || lacking != null) {
+                    // Only the first block is given in pieces.
+                    return someBefore(stamp, earlier > 0 ? lines.subList(0, earlier) : lines, custody);
                 }
             }
         }
-        return new Exported(ask.id(), more ? Exported.Outcome.SOME : Exported.Outcome.ALL, upTo, lines, null, custody);
+        Exported.Outcome outcome = more ? Exported.Outcome.SOME : Exported.Outcome.ALL;
+        return new Exported(ask.id(), outcome, upTo, lines, null, custody, ask.firstRow());
+    }
+
+    private Exported someBefore(long stamp, List<Exported.Line> given, Exported.Custody custody) {
+        return new Exported(ask.id(), Exported.Outcome.SOME, stamp - 1, given, null, custody, ask.firstRow());
+    }
+
+    private static void skip(Decoder rows) {
+        rows.varint();
+        rows.skip(rows.count());
+        if (rows.bool()) {
+            rows.skip(rows.count());
+        }
     }
 
     /** Returns why the row cannot be given, or null once it is added. */
     private @Nullable String add(long stamp, int shardNumber, byte[] key, byte @Nullable [] value) {
-        if (bytes >= MOST_BYTES) {
-            return "one block changed more of " + table + " than fits in " + (MOST_BYTES >> 20) + " MiB of JSON";
-        }
         String shard = table.service().isSharded() ? Shard.nameOf(ask.service(), shardNumber) : ask.service();
-        String keyJson =
-                json(() -> table.key().asValue().toJsonWithin(table.key().read(new Decoder(key)), MOST_BYTES));
-        String valueJson = value == null
+        long mostBytes = Math.min(Exported.MOST_JSON_BYTES - bytes, roomBytes - heapBytes);
+        byte[] keyJson =
+                json(() -> table.key().asValue().toJsonWithin(table.key().read(new Decoder(key)), mostBytes));
+        byte[] valueJson = keyJson == null
                 ? null
-                : json(() -> table.value().toJsonWithin(table.value().fromBytes(value), MOST_BYTES));
-        if (keyJson == null || (value != null && valueJson == null)) {
-            return "a row of " + table + " in " + shard
-                    + (keyJson == null ? "" : ", with the key " + keyJson + ",") + " cannot be decoded, or is over "
-                    + (MOST_BYTES >> 20) + " MiB as JSON";
+                : value == null
+                        ? DELETED
+                        : json(() -> table.value().toJsonWithin(table.value().fromBytes(value), mostBytes));
+        if (keyJson == null || valueJson == null) {
+            return lacking(shard, keyJson);
         }
-        byte[] line = Json.object(out -> {
-            if (stamp > 0) {
-                out.writeStringField("stamp", Long.toString(stamp));
-            }
-            out.writeStringField("shard", shard);
-            out.writeFieldName("key");
-            out.writeRawValue(keyJson);
-            if (valueJson != null) {
-                out.writeFieldName("value");
-                out.writeRawValue(valueJson);
-            } else {
-                out.writeBooleanField("deleted", true);
-            }
-        });
-        bytes += line.length;
-        lines.add(new Exported.Line(stamp, new String(line, StandardCharsets.UTF_8)));
+        byte[] head = utf8((stamp > 0 ? "{\"stamp\":\"" + stamp + "\"," : "{") + "\"shard\":\""
+                + String.valueOf(JsonStringEncoder.getInstance().quoteAsString(shard)) + "\",\"key\":");
+        byte[] name = value == null ? BEFORE_DELETED : BEFORE_VALUE;
+        int length = head.length + keyJson.length + name.length + valueJson.length + 1;
+        if (length > mostBytes || heapBytes + Exported.heapBytesOf(length) > roomBytes) {
+            return lacking(shard, keyJson);
+        }
+        ByteBuffer line =
+                ByteBuffer.allocate(length).put(head).put(keyJson).put(name).put(valueJson);
+        lines.add(new Exported.Line(stamp, line.put((byte) '}').array()));
+        bytes += length;
+        heapBytes += Exported.heapBytesOf(length);
         return null;
     }
 
+    private String lacking(String shard, byte @Nullable [] keyJson) {
+        String key = keyJson == null || keyJson.length > MOST_SHOWN_BYTES
+                ? ""
+                : ", with the key " + new String(keyJson, StandardCharsets.UTF_8) + ",";
+        return "a row of " + table + " in " + shard + key + " cannot be decoded, or "
+                + (lines.isEmpty() ? "is" : "takes its block") + " over "
+                + (roomBytes < Exported.MOST_JSON_BYTES
+                        ? "the " + (roomBytes >> 20) + " MiB that a replica's heap has room for"
+                        : (Exported.MOST_JSON_BYTES >> 20) + " MiB")
+                + " as JSON";
+    }
+
     /** Null if it is too long, or its constructor refuses it. */
-    private @Nullable String json(Supplier<byte @Nullable []> conversion) {
+    private byte @Nullable [] json(Supplier<byte @Nullable []> conversion) {
         try {
-            byte[] json = Arguments.convert(shards.getFirst(), limits, Code.SERVICE_ERROR, conversion);
-            return json == null ? null : new String(json, StandardCharsets.UTF_8);
+            return Arguments.convert(shards.getFirst(), limits, Code.SERVICE_ERROR, conversion);
         } catch (Refusal _) {
             return null;
         }
+    }
+
+    private static byte[] utf8(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
     }
 }

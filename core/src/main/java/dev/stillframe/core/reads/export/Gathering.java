@@ -24,15 +24,13 @@ final class Gathering {
      */
     record Whole(List<Exported> parts, long upTo, List<Integer> groups) {}
 
-    /** Changes beyond this wait for a later request, except for those of the first stamp, which cannot be parted. */
-    private static final long MOST_BYTES = 16 << 20;
-
     private final Node node;
     private final Informants informants;
     private final AskExport ask;
     private final long deadlineAt;
     private final Map<Integer, GroupPart> parts = new TreeMap<>();
     private boolean news = true;
+    private @Nullable Whole whole;
 
     /** The last stamp up to which the parts cover the whole table. */
     private long reach;
@@ -53,7 +51,8 @@ final class Gathering {
         return parts.values().stream().mapToLong(GroupPart::bytes).sum();
     }
 
-    void receive(int from, Exported answer) {
+    /** Changes beyond {@code mostBytes} wait for a later request, except for those of the first stamp, which cannot be parted. */
+    void receive(int from, Exported answer, long mostBytes) {
         GroupPart part = parts.get(node.topology().groupOf(from));
         if (part != null) {
             part.receive(from, answer);
@@ -62,13 +61,13 @@ final class Gathering {
                 informants.answered(from);
             }
             if (ask.page() == null) {
-                trim();
+                trim(mostBytes);
             }
         }
     }
 
-    private void trim() {
-        while (bytes() > MOST_BYTES) {
+    private void trim(long mostBytes) {
+        while (bytes() > mostBytes) {
             // A reason for lacking a row has no stamp, and ends the request anyway.
             LongSummaryStatistics stamps = parts.values().stream()
                     .flatMapToLong(GroupPart::stamps)
@@ -89,10 +88,10 @@ final class Gathering {
         List<GroupPart> present = node.topology().groupNumbers().stream()
                 .map(group -> parts.computeIfAbsent(group, _ -> new GroupPart(node, group, informants.firstOf(group))))
                 .toList();
-        Whole whole = news ? assemble(present) : null;
+        whole = news ? assemble(present) : whole;
         news = false;
         if (whole != null) {
-            return whole;
+            return pursueFirstBlock(whole.upTo()) ? null : whole;
         }
         List<GroupPart> hopeful =
                 present.stream().filter(part -> part.mayAddAfter(reach)).toList();
@@ -111,6 +110,25 @@ final class Gathering {
         }
         hopeful.forEach(part -> part.pursue(ask));
         return null;
+    }
+
+    /** If the next change is in a block of which only pieces have come, asks for the rest and returns true. */
+    private boolean pursueFirstBlock(long upTo) throws Refusal {
+        List<GroupPart> unfinished = parts.values().stream()
+                .filter(part -> part.isUnfinishedAfter(upTo))
+                .toList();
+        if (unfinished.isEmpty() || parts.values().stream().anyMatch(part -> part.hasChangeUpTo(upTo))) {
+            return false;
+        }
+        if (node.timers().isDue(deadlineAt)) {
+            throw new Refusal(Pages.tooMuchInABlock(ask, "arrives in the time of a request"));
+        }
+        if (unfinished.stream().mapToLong(GroupPart::jsonBytes).sum() > Exported.MOST_JSON_BYTES) {
+            throw new Refusal(
+                    Pages.tooMuchInABlock(ask, "fits in " + (Exported.MOST_JSON_BYTES >> 20) + " MiB of JSON"));
+        }
+        unfinished.forEach(part -> part.pursueRest(ask));
+        return true;
     }
 
     private @Nullable Whole assemble(List<GroupPart> present) throws Refusal {

@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class GroupPart {
     private static final long PATIENCE_MICROS = 1_000_000;
     private static final long PAUSE_MICROS = 20_000;
-    private static final long LINE_OVERHEAD_BYTES = 64;
 
     final int group;
     private final Node node;
@@ -22,8 +22,13 @@ final class GroupPart {
 
     private @Nullable Exported answer;
     private long bytes;
+    private long jsonBytes;
+    private int giver;
     private int tries;
     private long askAt;
+
+    /** Whether it has asked for the rest of a block. From then on it takes nothing else. */
+    private boolean piecing;
 
     GroupPart(Node node, int group, int firstReplica) {
         this.node = node;
@@ -40,6 +45,14 @@ final class GroupPart {
         return bytes;
     }
 
+    long jsonBytes() {
+        return jsonBytes;
+    }
+
+    boolean hasChangeUpTo(long stamp) {
+        return stamps().findFirst().orElse(Long.MAX_VALUE) <= stamp;
+    }
+
     /** Whether it has had a shard of the table since the token. */
     boolean hasHeld() {
         return answer != null && !answer.tenures().isEmpty();
@@ -50,6 +63,10 @@ final class GroupPart {
     }
 
     void receive(int from, Exported given) {
+        if (piecing) {
+            receivePiece(from, given);
+            return;
+        }
         askAt = node.now() + PAUSE_MICROS;
         if (given.outcome() == Exported.Outcome.NOT_NOW) {
             return;
@@ -57,7 +74,27 @@ final class GroupPart {
         sinceByNode.put(from, given.since());
         if (given.outcome() != Exported.Outcome.TOO_OLD && (answer == null || given.since() <= answer.since())) {
             hold(given);
+            giver = from;
         }
+    }
+
+    private void receivePiece(int from, Exported given) {
+        if (given.outcome() == Exported.Outcome.LACKING) {
+            hold(given);
+        } else if (answer != null && answer.goesOnWith(given)) {
+            answer = answer.plus(given);
+            bytes += Exported.heapBytesOf(given.lines());
+            jsonBytes += Exported.jsonBytesOf(given.lines());
+            askNext(from);
+        } else if (given.lines().isEmpty()) {
+            askAt = Math.min(askAt, node.now() + PAUSE_MICROS);
+        }
+    }
+
+    private void askNext(int peer) {
+        tries = Math.floorMod(
+                node.topology().replicaOf(peer) - firstReplica, node.topology().voting());
+        askAt = node.now();
     }
 
     /** The stamps of its changes. */
@@ -74,9 +111,8 @@ final class GroupPart {
 
     private void hold(Exported part) {
         answer = part;
-        bytes = part.lines().stream()
-                .mapToLong(line -> LINE_OVERHEAD_BYTES + line.json().length())
-                .sum();
+        bytes = Exported.heapBytesOf(part.lines());
+        jsonBytes = Exported.jsonBytesOf(part.lines());
     }
 
     /** Whether it has given changes, and left none out that are stamped just after this. */
@@ -96,6 +132,21 @@ final class GroupPart {
             return sinceByNode.size() < (tries > topology.voting() ? topology.majority() : topology.voting());
         }
         return answer == null || answer.since() > stamp || (answer.custody() != null && answer.upTo() <= stamp);
+    }
+
+    /** Whether it has only the start of the block that follows a stamp. */
+    boolean isUnfinishedAfter(long stamp) {
+        return answer != null && answer.isUnfinished() && answer.upTo() == stamp;
+    }
+
+    /** One piece at a time, so that a slow link is never filled. */
+    void pursueRest(AskExport ask) {
+        Exported start = Objects.requireNonNull(answer);
+        if (!piecing) {
+            piecing = true;
+            askNext(giver);
+        }
+        pursue(ask.within(start.upTo() + 1, start.lines().size()));
     }
 
     void pursue(AskExport ask) {

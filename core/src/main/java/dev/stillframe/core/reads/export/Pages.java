@@ -8,6 +8,8 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Tokens;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -16,23 +18,27 @@ final class Pages {
     private Pages() {}
 
     /** @param lines all changes up to the stamp, in the order of theirs */
-    static Response ofChanges(List<Exported.Line> lines, long upTo, boolean more, Tokens tokens) {
-        return answer("changes", lines, upTo, tokens, out -> out.writeBooleanField("more", more));
+    static Response ofChanges(
+            AskExport ask, List<Exported.Line> lines, long upTo, boolean more, Tokens tokens, long mostBytes) {
+        return answer(ask, lines, upTo, tokens, mostBytes, out -> out.writeBooleanField("more", more));
     }
 
-    static Response ofRows(Exported holder, long frame, Tokens tokens) {
+    static Response ofRows(AskExport ask, Exported holder, Tokens tokens, long mostBytes) {
         Page next = holder.next();
         return answer(
-                "rows",
+                ask,
                 holder.lines(),
-                frame,
+                ask.frame(),
                 tokens,
-                out -> out.writeStringField("next", next == null ? null : next.text(tokens.issue(frame))));
+                mostBytes,
+                out -> out.writeStringField("next", next == null ? null : next.text(tokens.issue(ask.frame()))));
     }
 
     /** An answer that left a row out would make the follower's copy wrong. */
     static Failure lacking(AskExport ask, Exported part) {
-        String reason = part.lines().stream().map(Exported.Line::json).collect(Collectors.joining());
+        String reason = part.lines().stream()
+                .map(line -> new String(line.json(), StandardCharsets.UTF_8))
+                .collect(Collectors.joining());
         return ask.page() == null
                 ? new Failure(Code.BAD_TOKEN, reason + ": begin again with the table's rows")
                 : new Failure(Code.SERVICE_ERROR, reason + ": rewrite or delete it");
@@ -49,10 +55,20 @@ final class Pages {
                 Code.BAD_TOKEN, "the table has been deployed anew since this token: begin again with its rows");
     }
 
-    static Failure tooManyAtOnce() {
+    /** For what cannot be parted, and is too large for this node with nothing beside it. To wait would not help. */
+    static Failure tooLarge(AskExport ask) {
+        return ask.page() == null
+                ? tooMuchInABlock(ask, "this node has room for in one answer, or several did that must come together")
+                : new Failure(
+                        Code.SERVICE_ERROR,
+                        "the table's next row is longer as JSON than this node has room for: shorten it, or give the nodes a larger heap");
+    }
+
+    static Failure tooMuchInABlock(AskExport ask, String bound) {
         return new Failure(
                 Code.BAD_TOKEN,
-                "the table's next changes must come in one answer, and are too many: begin again with its rows");
+                "one block changed more of " + ask.service() + "." + ask.table() + " than " + bound
+                        + ": begin again with the table's rows");
     }
 
     static Failure outOfOrder(AskExport ask) {
@@ -80,16 +96,30 @@ final class Pages {
         return new Failure(Code.BAD_TOKEN, reason + ": begin again with the table's rows");
     }
 
-    private static Answer answer(String field, List<Exported.Line> lines, long frame, Tokens tokens, Json.Writer rest) {
-        return new Answer(Json.object(out -> {
-            out.writeArrayFieldStart(field);
-            for (Exported.Line line : lines) {
-                out.writeRawValue(line.json());
-            }
-            out.writeEndArray();
+    /** It is measured first, so that its lines are copied once, and only if it can be sent. */
+    private static Response answer(
+            AskExport ask, List<Exported.Line> lines, long frame, Tokens tokens, long mostBytes, Json.Writer rest) {
+        byte[] head = (ask.page() == null ? "{\"changes\":[" : "{\"rows\":[").getBytes(StandardCharsets.UTF_8);
+        byte[] fields = Json.object(out -> {
             rest.write(out);
             out.writeStringField("frame", Long.toString(frame));
             out.writeStringField("token", tokens.issue(frame));
-        }));
+        });
+        long length = head.length + Exported.jsonBytesOf(lines) + Math.max(0, lines.size() - 1) + 1 + fields.length;
+        if (length > mostBytes) {
+            return tooLarge(ask);
+        }
+        ByteBuffer json = ByteBuffer.allocate((int) length).put(head);
+        for (Exported.Line line : lines) {
+            if (json.position() > head.length) {
+                json.put((byte) ',');
+            }
+            json.put(line.json());
+        }
+        // A comma takes the place of the fields' opening brace.
+        return new Answer(json.put((byte) ']')
+                .put((byte) ',')
+                .put(fields, 1, fields.length - 1)
+                .array());
     }
 }
