@@ -25,7 +25,7 @@ final class ChainHost {
     final Encoder key = new Encoder();
 
     /** The rows that a run has just scanned. */
-    final ScannedRows scanned = new ScannedRows();
+    final ScannedRows scanned;
 
     ChainHost(
             Settings settings,
@@ -40,6 +40,7 @@ final class ChainHost {
         this.mostValueBytes = limits.get(Limit.VALUE_BYTES);
         this.source = source;
         this.footprint = footprint;
+        this.scanned = new ScannedRows(footprint);
         this.counters = counters;
         this.clock = clock;
         this.log = log;

@@ -118,8 +118,12 @@ final class ChainState {
     /** Has all of its memory counted, with so much more that has come between passes. */
     void holdFetched(long bytes) {
         if (!memory.add(bytes) || !memory.settle()) {
-            abort(memory.full(path.get()));
+            abortAsFull();
         }
+    }
+
+    void abortAsFull() {
+        abort(memory.full(path.get()));
     }
 
     /** The steps that the next run may take before the chain is too long for its thread. */

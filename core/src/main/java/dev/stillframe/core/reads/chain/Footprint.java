@@ -67,6 +67,11 @@ public final class Footprint {
             return Memory.isSmall(bytes - countedBytes) || settle();
         }
 
+        /** An empty one, of the same node. */
+        Share another() {
+            return share();
+        }
+
         void subtract(long lessBytes) {
             bytes -= lessBytes;
         }

@@ -3,9 +3,11 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.reads.store.RowSink;
 import dev.stillframe.core.runtime.call.Failure;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One row or range that a chain lacks. It is filled or failed once, on the chain's thread. */
@@ -80,6 +82,20 @@ public final class Lookup {
         }
     }
 
+    /** Fills it from the node's store. {@code scan} and this return false if the rows are unknown there. */
+    public boolean copy(Predicate<RowSink> scan, long atHeight, int node) {
+        var copies = new CopiedRows(chain.memory.another());
+        boolean known = scan.test(copies);
+        copies.stopCounting();
+        if (known && copies.areWhole()) {
+            fill(copies.rows(), atHeight, node);
+        } else if (known) {
+            chain.holdFetched(copies.heapBytes());
+            chain.abortAsFull();
+        }
+        return known;
+    }
+
     public void fail(Failure failure) {
         if (awaited) {
             chain.abort(failure);
@@ -130,10 +146,14 @@ public final class Lookup {
     }
 
     private void filled(long bytes, long atHeight, int node) {
-
         height = atHeight;
         servedBy = node;
         chain.holdFetched(Range.ROW_OVERHEAD_BYTES + bytes);
+        if (chain.hasEnded()) {
+            // Nothing counts them now, and the lane may fill many more before this chain's turn.
+            value = null;
+            entries = List.of();
+        }
         if (awaited) {
             chain.arrived();
         }

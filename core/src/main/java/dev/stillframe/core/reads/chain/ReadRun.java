@@ -252,9 +252,12 @@ final class ReadRun extends Run implements Read, Call.Asker {
             return switch (tree.lookups.range(call, affordable, maxBytes, found)) {
                 case FOUND -> {
                     long overhead = Range.ROW_OVERHEAD_BYTES * (found.count() + 1L);
-                    yield count(found.count(), overhead + found.bytes(), overhead + found.heapBytes())
-                            ? found.decode(table)
-                            : halt();
+                    boolean whole = found.handOver();
+                    boolean paid = count(found.count(), overhead + found.bytes(), overhead + found.heapBytes());
+                    if (paid && !whole) {
+                        chain.refuse(chain.memory.full(tree.paths.describe(call)));
+                    }
+                    yield paid && whole ? found.decode(table) : halt();
                 }
                 case AWAITED -> haltFor(null, shard.group());
                 case TOO_MANY -> {

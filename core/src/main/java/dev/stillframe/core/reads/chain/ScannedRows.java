@@ -3,12 +3,10 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.api.Row;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Decoder;
-import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.reads.store.RowSink;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 
@@ -20,21 +18,25 @@ public final class ScannedRows implements RowSink {
     private static final int BUFFER_BYTES = 32 << 10;
     private static final int BUFFER_ROWS = 1024;
 
+    private static final Entry DECODED = new Entry(new byte[0], new byte[0]);
+
     private final byte[] buffer = new byte[BUFFER_BYTES];
 
     /** Where each buffered row's key starts, then its value, and last where the next would. */
     private final int[] starts = new int[2 * BUFFER_ROWS + 1];
 
     private int buffered;
-    private List<Entry> later = new ArrayList<>();
+    private final CopiedRows later;
 
-    ScannedRows() {}
+    ScannedRows(Footprint footprint) {
+        later = new CopiedRows(footprint.share());
+    }
 
     @Override
     public void row(byte[] key, int keyLength, byte[] value, int offset, int length) {
         int start = starts[2 * buffered];
-        if (!later.isEmpty() || buffered == BUFFER_ROWS || length > BUFFER_BYTES - start - keyLength) {
-            later.add(new Entry(Arrays.copyOf(key, keyLength), Arrays.copyOfRange(value, offset, offset + length)));
+        if (later.count() > 0 || buffered == BUFFER_ROWS || length > BUFFER_BYTES - start - keyLength) {
+            later.row(key, keyLength, value, offset, length);
             return;
         }
         System.arraycopy(key, 0, buffer, start, keyLength);
@@ -46,26 +48,30 @@ public final class ScannedRows implements RowSink {
     /** Takes these rows in place of any that it has. */
     public void set(List<Entry> rows) {
         clear();
-        later.addAll(rows);
+        later.set(rows);
     }
 
     void clear() {
         buffered = 0;
-        if (!later.isEmpty()) {
-            later = new ArrayList<>();
-        }
+        later.clear();
+    }
+
+    /** Leaves the counting to their chain. Returns false if there was no room to copy them all. */
+    boolean handOver() {
+        later.stopCounting();
+        return later.areWhole();
     }
 
     int count() {
-        return buffered + later.size();
+        return buffered + later.count();
     }
 
     long bytes() {
-        return starts[2 * buffered] + Range.bytesOf(later);
+        return starts[2 * buffered] + later.bytes();
     }
 
     long heapBytes() {
-        return starts[2 * buffered] + Lookup.heapBytesOf(later);
+        return starts[2 * buffered] + later.heapBytes();
     }
 
     List<Row<Object, Object>> decode(TableType table) {
@@ -75,8 +81,10 @@ public final class ScannedRows implements RowSink {
             rows.add(Tables.decode(
                     table, new Decoder(buffer, starts[at], value - starts[at]), buffer, value, starts[at + 2] - value));
         }
-        for (Entry row : later) {
-            rows.add(Tables.decode(table, row));
+        // Each goes once it is decoded, since only the larger of its two forms is counted.
+        List<Entry> copies = later.rows();
+        for (int i = 0; i < copies.size(); i++) {
+            rows.add(Tables.decode(table, copies.set(i, DECODED)));
         }
         return Collections.unmodifiableList(rows);
     }

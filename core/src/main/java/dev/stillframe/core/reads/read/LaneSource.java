@@ -253,9 +253,12 @@ final class LaneSource implements Source {
     private void lookAgain(Lookup lookup) {
         long height = cursor.heightAt(lookup.group(), lookup.frame());
         if (height >= 0 && lookup.scans()) {
-            List<Entry> held = cursor.scan(lookup.group(), lookup.range(), lookup.frame(), lookup.maxBytes());
+            boolean held = lookup.copy(
+                    sink -> cursor.scan(lookup.group(), lookup.range(), lookup.frame(), lookup.maxBytes(), sink),
+                    height,
+                    Topology.NO_NODE);
             List<Entry> rows =
-                    held != null ? held : scanOnLoan(lookup.group(), lookup.range(), lookup.frame(), lookup.maxBytes());
+                    held ? null : scanOnLoan(lookup.group(), lookup.range(), lookup.frame(), lookup.maxBytes());
             if (rows != null) {
                 lookup.fill(rows, height, Topology.NO_NODE);
             }
