@@ -8,14 +8,10 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
-| 256 | A deployment changes a field of an enum constant that a shard key is taken from, and rows are no longer found | `Listing` reaches an initializer only from a static field that the constructor names. Found by the tester of forced elections (a model). Not tried | `enum-constant-hides-rows` |
 | 40 | The disk of a group's only replica serves alone after the group has grown, if no peer can reach it | Its files are those of an ordinary restart of a group of one. It is fixed with a peer up | `old-disk-no-peer` |
-| 24 | A group of one replica whose `data/` is replaced by its first files serves empty, and loses new messages | It elects itself before it hears another group. It is fixed for larger groups. Having it hear another group first was not tried | `first-files-swallow-messages` |
 | 51 | Data of 0.1.0 is adopted with a group struck out of `cluster.toml`, if the ports are moved to match | That is a true file of a smaller cluster. Asking for `data/adopt` at every empty shard was not tried, and would add that step to honest upgrades | `struck-out-group-with-moved-ports` |
 | 56 | Behind a proxy that resends and does not list its tries, a committed update is reported as refused | A verdict covers only the last try. Doubting every proxy was tried, and caused bug 241 | `unlisted-resend-denies-commit` |
 | 135 | A proof shows neighbouring keys, also of other services, and unsalted hashes of their values | The signed root is made of those. It needs a new hash of the whole state, which was not tried | `proof-shows-neighbours` |
-| 257 | A forced group that has lost the moves which emptied a removed group is called healthy, while those shards are `unavailable` until the next `deploy` | By the code, the fix of bug 222 caused it: `Ownership` takes a home in a group that is gone for settled. Found by the tester of forced elections (a model). Not tried | `forced-group-homes-shard-in-removed-group` |
-| 258 | After a lost `drop` and merge, `status` advises a `drop` that cannot succeed. Its other advice works | A group that is apart takes no `drop`, which the fix of bug 220 overlooks. Found by the same tester. Not tried | `lost-drop-cannot-be-repeated` |
 | 137 | If the group that decides a resharding fails at its end, the service takes no updates in other groups | It is an atomic commit. A timeout was tried, and lost an acknowledged update | `reshard-outlives-coordinator` |
 | 259 | Under a lasting flood of costly updates, up to 2% of the refusals take 1 to 2 s | By the code, the fix of bug 213 caused it: `Admission` keeps 2 s of updates, and sheds some when the pace dips. Found by the checker of the promises (a model). Not tried | `sustained-flood-refused-late` |
 | 248 | Cheap updates behind under a second of costly ones are `overloaded` | The fix of bug 213 caused it: `Admission` prices each waiting update at the recent mean. It stays, since the overload outlasted its cause before. Found by the tester of the fixes to load (a model) | `cheap-updates-shed-behind-costly` |
@@ -37,7 +33,8 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 16 | A timer that 0.2.0 set is judged by whether the running version calls `cancel` |
 | 18 | A read's `cx.now()` may show a leap in another group's stamps, which no run could cause. With two groups of one replica, a new group's fast clock may stay ahead |
 | 23 | A restored folder that has already run, copied over data of 0.1.0, is not noticed |
-| 44 | A read takes a token of the lost history, as `forced-election-repeats-lost-run` shows. Refusing it as `bad_token` was not tried |
+| 24 | The first files of a restored cluster, put back on all of a group's disks while every other node stops too, are taken for a first start |
+| 44 | A token of the lost history is taken by an update, by a read of other groups, and by a read that enters the group only in a call that moved |
 | 47 | An empty disk takes the epoch of an unfinished `upgrade`, or of a command other than `group add` that 0.2.0 left unfinished |
 | 65, 95 | An update that passes an id or the time to calls of over 250 ms can get `conflict` under load |
 | 73, 74 | A change of leader can restart a copy. A rebuild after a differing digest is not paced. A checkpoint's pin is never given up |
@@ -52,7 +49,7 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 171 | If 0.2.0 has deleted a removed service's last jar, any jar that has run may take its timers, even with another type |
 | 201 | A message's argument may take 64 MiB once decoded |
 | 204 | Heavy writes are mostly `overloaded` while a replica copies the state over a slow link |
-| 209 | A deployment may change the constructor of a record that a shard key is taken from. Retries are safe, but rows stay in their old shards |
+| 209 | A rollback, or a method that returns after a version without it, may compute another shard key. Retries are safe, but rows stay in their old shards |
 | 212 | A handler whose many slow calls take other arguments in each try never ends, and its queue waits for `skip` |
 | 220 | A lost merge is gathered in the lowest group, even if that is full |
 | 218 | A row with two spare releases holds them until another is awaited. Two large lone ones can unload each other |
@@ -62,7 +59,6 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 244 | A group that was added after the deployment forgets the old release by stamps alone |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl. Where all links are slow, large writes cost elections |
 | 277 | `timers` and `messages` commands miss a shard that moves away and back within one request |
-| 253 | `status` does not name the unfinished drop of a service that has no rows (seen once) |
 
 ## Suspected, or excused by the manual, and not yet shown
 

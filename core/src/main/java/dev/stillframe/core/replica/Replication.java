@@ -160,7 +160,9 @@ final class Replication implements Raft.Events {
         applier.history()
                 .trim(Math.max(ledger.certified().height(), ledger.oldest().height()));
         applier.catchUp();
-        if (!applier.isRebuilding()) {
+        if (applier.isRebuilding()) {
+            reproducer.dropOutcomes();
+        } else {
             reproducer.turn();
         }
         certify();

@@ -5,13 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.Field;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower that needs a peer's state, and has no room for it beside its own. */
 class LargeStateTransferTest {
@@ -58,6 +65,45 @@ class LargeStateTransferTest {
         assertThat(stage.await(read).outcome()).isIn("'b'", "unavailable");
         assertThat(stage.await(update).code()).isIn("ok", "unavailable");
         assertRecovers();
+    }
+
+    /** Cut off at some of these moments, it has reproduced a block that it will never find in its log. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 6})
+    void nothingElseKeepsItsOwnStateOnTheHeap(int cutAfterMs) throws ReflectiveOperationException {
+        var ownRows = new WeakReference<>(middleLeaf());
+        stage.startUpdate(leader.node(), "shop.put", "{'key': 200, 'value': 'c'}", null);
+        stage.runFor(cutAfterMs);
+        cluster.network().add(LinkFault.cutOneWay(Set.of(leader.node(), other.node()), Set.of(victim.node())));
+        writeAll("b");
+        cluster.network().heal();
+        System.gc();
+        assertThat(ownRows.refersTo(null)).isFalse();
+
+        awaitLettingGo();
+        stage.runFor(1);
+        System.gc();
+
+        assertThat(ownRows.refersTo(null)).as("it has been collected").isTrue();
+    }
+
+    /** A part of the victim's own tree that is full of rows, and that nothing here overwrites before the cut. */
+    private Object middleLeaf() throws ReflectiveOperationException {
+        Ledger ledger = (Ledger) field(field(victim.replica(), "voter"), "ledger");
+        Object node = field(ledger.certified().state(), "root");
+        while (node.getClass().getSimpleName().equals("Inner")) {
+            Object[] children = Stream.of((Object[]) field(node, "children"))
+                    .filter(Objects::nonNull)
+                    .toArray();
+            node = children[children.length / 2];
+        }
+        return node;
+    }
+
+    private static Object field(Object holder, String name) throws ReflectiveOperationException {
+        Field field = holder.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(holder);
     }
 
     @Test

@@ -64,6 +64,8 @@ public final class Memory {
         /** A leader's blocks that are not in its log yet, and the replies that it holds. */
         OUTGOING,
         PROOFS,
+        /** The answer to another node's long scan. */
+        ROWS_SERVED,
         /** What is logged and overwritten while a checkpoint is being saved. */
         CHECKPOINT,
         /** What is overwritten while a backup is being copied. */

@@ -149,7 +149,8 @@ public final class Encoder {
         return this;
     }
 
-    private void reserve(int more) {
+    /** Makes room for so many bytes in one step. */
+    public void reserve(int more) {
         if (more > buffer.length - size) {
             // A few bytes usually follow a large value, and must not cost a copy of twice its size.
             int needed = Math.addExact(size, more);

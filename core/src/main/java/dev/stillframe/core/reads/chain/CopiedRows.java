@@ -18,6 +18,7 @@ final class CopiedRows implements RowSink {
     private int count;
     private long bytes;
     private long heapBytes;
+    private long paidBytes;
 
     CopiedRows(Footprint.Share memory) {
         this.memory = memory;
@@ -26,7 +27,7 @@ final class CopiedRows implements RowSink {
     @Override
     public void row(byte[] key, int keyLength, byte[] value, int offset, int length) {
         long moreBytes = keyLength + HeapBytes.of(length);
-        if (areWhole() && memory.add(Range.ROW_OVERHEAD_BYTES + moreBytes)) {
+        if (areWhole() && (heapBytes < paidBytes || memory.add(Range.ROW_OVERHEAD_BYTES + moreBytes))) {
             rows.add(new Entry(Arrays.copyOf(key, keyLength), Arrays.copyOfRange(value, offset, offset + length)));
         } else {
             forget();
@@ -34,6 +35,11 @@ final class CopiedRows implements RowSink {
         count++;
         bytes += keyLength + length;
         heapBytes += moreBytes;
+    }
+
+    /** So much is counted already, for an earlier pass of the same run. */
+    void paidFor(long bytes) {
+        paidBytes = bytes;
     }
 
     /** Takes rows that are on the heap already, in place of any that it has. */

@@ -248,6 +248,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
             lesson.scanned(shard, table, range);
         }
         ScannedRows found = host.scanned;
+        found.paidFor(call.notes().runBytes - rowHeapBytes);
         try {
             return switch (tree.lookups.range(call, affordable, maxBytes, found)) {
                 case FOUND -> {

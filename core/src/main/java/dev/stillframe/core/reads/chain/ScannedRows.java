@@ -56,6 +56,10 @@ public final class ScannedRows implements RowSink {
         later.clear();
     }
 
+    void paidFor(long bytes) {
+        later.paidFor(bytes);
+    }
+
     /** Leaves the counting to their chain. Returns false if there was no room to copy them all. */
     boolean handOver() {
         later.stopCounting();

@@ -11,7 +11,10 @@ import java.util.List;
 final class Answering {
     static final int TOO_HEAVY = -1;
 
-    private static final int FULL_ANSWER_BYTES = 2 << 20;
+    static final int FULL_ANSWER_BYTES = 2 << 20;
+
+    /** Enough for the lengths of a key and a value. */
+    private static final int LENGTHS_BYTES = 6;
 
     // What the scans of a light fetch may return together.
     private static final int LIGHT_ROWS = 512;
@@ -51,14 +54,20 @@ final class Answering {
         return served;
     }
 
-    /** For any thread. */
-    static int heavy(Fetch fetch, long height, Snapshot state, Encoder out) {
+    /** For any thread. Gives up, with {@link #TOO_HEAVY}, at a scan that returns over {@code mostBytes} and may return more. */
+    static int heavy(Fetch fetch, long height, Snapshot state, long mostBytes, Encoder out) {
         RowBatch rows = new RowBatch();
         fetch.keys().forEach(key -> rows.add(state, key));
         int served = writeRows(fetch, height, rows, 0, out);
         for (Fetch.Scan scan : fetch.scans()) {
             if (out.size() < FULL_ANSWER_BYTES) {
-                writeScan(scan.range().scan(state, scan.maxBytes()), out);
+                List<Entry> found = scan.range().scan(state, Math.min(scan.maxBytes(), mostBytes));
+                long bytes = Range.bytesOf(found);
+                if (bytes > mostBytes && mostBytes < scan.maxBytes()) {
+                    return TOO_HEAVY;
+                }
+                out.reserve(Math.toIntExact(bytes + LENGTHS_BYTES * (found.size() + 1L)));
+                writeScan(found, out);
                 served++;
             }
         }

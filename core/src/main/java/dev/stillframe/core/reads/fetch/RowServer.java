@@ -1,6 +1,7 @@
 package dev.stillframe.core.reads.fetch;
 
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
@@ -178,16 +179,33 @@ public final class RowServer {
                 onWorker = asked;
                 Snapshot state = block.state();
                 Encoder out = new Encoder();
+                long mostBytes = reserveFor(asked.fetch());
                 node.host()
                         .fillWorker()
-                        .submit(() -> Answering.heavy(asked.fetch(), block.height(), state, out), count -> {
+                        .submit(() -> Answering.heavy(asked.fetch(), block.height(), state, mostBytes, out), count -> {
                             onWorker = null;
-                            if (serving.getAsBoolean()) {
+                            node.memory().holds(Memory.Holder.ROWS_SERVED, 0);
+                            if (count == Answering.TOO_HEAVY) {
+                                turnAway(asked);
+                            } else if (serving.getAsBoolean()) {
                                 send(asked, out, count);
                             }
                         });
             }
         }
+    }
+
+    /** Returns how much a scan may return. Past an ordinary answer, that and its copy in a batch may take half of the free room. */
+    private long reserveFor(Fetch fetch) {
+        Memory memory = node.memory();
+        long wantedBytes =
+                fetch.scans().stream().mapToLong(Fetch.Scan::maxBytes).max().orElse(0);
+        long mostBytes = Math.min(wantedBytes, (memory.largeBytes() - memory.heldBytes()) / 4);
+        if (mostBytes <= Answering.FULL_ANSWER_BYTES) {
+            return Answering.FULL_ANSWER_BYTES;
+        }
+        memory.holds(Memory.Holder.ROWS_SERVED, 2 * mostBytes);
+        return mostBytes;
     }
 
     /** The height to answer from, or null if the fetch has been dropped or declined. */

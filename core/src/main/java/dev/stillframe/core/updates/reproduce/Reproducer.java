@@ -102,6 +102,11 @@ public final class Reproducer {
         outvoted = false;
     }
 
+    /** Each holds a whole state, which must not stay beside a peer's that is being copied. */
+    public void dropOutcomes() {
+        cases.removeIf(each -> each.ended != null);
+    }
+
     /** Call it after the ledger has caught up with the log. */
     public void turn() {
         if (cases.isEmpty()) {

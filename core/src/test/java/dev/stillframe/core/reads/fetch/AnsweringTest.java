@@ -34,7 +34,8 @@ class AnsweringTest {
 
             int served = Answering.tryLight(fetch, 7, state, rows, 0, light);
 
-            assertThat(Answering.heavy(fetch, 7, state, whole)).isEqualTo(1 + scans.size());
+            assertThat(Answering.heavy(fetch, 7, state, Fetch.MOST_SCAN_BYTES, whole))
+                    .isEqualTo(1 + scans.size());
             assertThat(light.size()).isLessThan(140 << 10);
             if (served == Answering.TOO_HEAVY) {
                 heavy++;
@@ -43,6 +44,22 @@ class AnsweringTest {
             }
         }
         assertThat(heavy).isBetween(30, 200);
+    }
+
+    @Test
+    void aLongScanIsWrittenInOneStepOrNotAtAll() {
+        Draft draft = Snapshot.EMPTY.edit();
+        IntStream.range(0, 600).forEach(row -> draft.put(key(row), new byte[10_000]));
+        Snapshot state = draft.commit();
+        var scan = new Fetch.Scan(new Range(key(0), key(600), 600, false), Fetch.MOST_SCAN_BYTES);
+        Fetch fetch = new Fetch(1, 1, 1, List.of(), List.of(scan));
+        Encoder out = new Encoder();
+
+        assertThat(Answering.heavy(fetch, 7, state, 5_000_000, out)).isEqualTo(Answering.TOO_HEAVY);
+        assertThat(out.buffer().length).isLessThan(1_000);
+
+        assertThat(Answering.heavy(fetch, 7, state, 7_000_000, out)).isOne();
+        assertThat(out.buffer().length).isBetween(6_000_000, 6_500_000);
     }
 
     private Fetch.Scan scan() {
