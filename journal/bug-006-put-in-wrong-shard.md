@@ -21,8 +21,8 @@ records and into scans. If every read fixes one part of the key to the method's 
 with a `get`, a `scanPrefix`, a scan between two keys that begin with the shard key, and one from a number to the next.
 
 A table that declares nothing, and that some code reads beyond its shard key, is not checked. That code can find a row in any shard,
-so the rows may be meant to lie where they are put, as an index's are, and a refusal would break right programs. Nor is one whose
-reads lie in a helper, or whose table is passed around.
+so the rows may be meant to lie where they are put, as an index's are, and a refusal would break right programs. Nor is one that is
+passed around. [Bug 264](bug-264-keyed-reads-not-traced.md) follows helpers and lambdas.
 
 ## Test
 

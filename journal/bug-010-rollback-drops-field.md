@@ -32,7 +32,9 @@ the deletes that free a full group.
 
 What is left:
 
-- A record that is made anew in an old one's place is taken for the same record.
+- A record that is made anew in an old one's place is taken for the same record. `new-record-inherits-field` shows that on real
+  processes. Its old version has the same code for a change of mail, which must keep the credit, as for a new user, which must not.
+  So only a refusal of every write to such a row could tell, and that would undo this fix.
 - Until `stillframe upgrade` the fields are dropped as before, since replicas of 0.2.0 must reproduce each block.
 - A record of another type takes nothing from one that is deleted, even in the same update.
 

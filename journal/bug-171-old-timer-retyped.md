@@ -21,6 +21,9 @@ processes. A deployment now first makes the missing record from the last jar tha
 three jars. If 0.2.0 has deleted that one, nothing is left that tells the type, and any jar that has run is taken: to refuse them all
 would leave only `drop`.
 
+`old-timer-outlives-its-jar` shows that on real processes: the timer pays -6.08E250. It stays open. The cluster that 0.2.0 leaves has the
+timer's bytes and the hashes of the jars that ran, but not which of them had the service, so the right jar and a wrong one look alike.
+
 ## Test
 
 `UnrecordedTypesTest.aRemovedServicesMessagesKeepOutANewJar`, seen to fail without the fix. So was

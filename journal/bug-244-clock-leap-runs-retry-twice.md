@@ -12,16 +12,17 @@ A deployment changed a shard key, and the group restarted with its clocks 8 hour
 
 ## Fix
 
-It is forgotten once both have passed.
+It is forgotten once both have passed. A group that was added after the deployment went by stamps alone, and ran 6 of 12 retries again. It
+now counts from its own start.
 
 ## Test
 
-`ReroutedRetriesTest.alsoAfterALeapOfTheClusterClock`, seen to fail without the fix.
+`ReroutedRetriesTest.alsoAfterALeapOfTheClusterClock` and `alsoIfAGroupThatIsYoungerThanTheDeploymentSeesTheLeap`, each seen to fail without the fix.
 
 ## Scripts
 
 `clock-leap-runs-retry-twice` passes, also with `CONTROL=1`. It changes the key by a rollback, since any other deployment
-of that change is now refused (bugs 243 and 256).
+of that change is now refused (bugs 243 and 256). `new-group-runs-retry-twice` failed for the added group, and passes, also with `CONTROL=1`.
 
 ## Cost
 

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * says which old one it stands for, so only its place does. A value is in doubt whenever the run has made a record of its type
  * for which that could be wrong: if the value is gone; if it has left its place, and the new record has taken no other's; or
  * if the new record has taken it over, while the old one lives on elsewhere. A stored record that lacks the field may have been
- * made by an earlier run, so the value is in doubt too if one is brought to the place that it has left, or anywhere if it is gone.
+ * made by an earlier run, so the value is in doubt too if one is brought to the place that it has left, or anywhere if it is gone. For
+ * the same reason it is in doubt once the run has read it, and made a record of its type in a new place outside its row.
  */
 public final class HiddenValues {
     private record Value(Class<?> record, int tag, ByteBuffer bytes) {}
@@ -54,7 +55,19 @@ public final class HiddenValues {
     private final Set<Value> ousted = new HashSet<>();
 
     private final Set<Class<?>> made = new HashSet<>();
-    private final Set<Class<?>> madeWithoutPlace = new HashSet<>();
+
+    /** The types of the records that have no place in the value that is being stored or sent. */
+    private final Set<Class<?>> justMade = new HashSet<>();
+
+    /** For each type of which a record was made without a place, the values that every row which got one had. */
+    private final Map<Class<?>, Set<Value>> besideAllMade = new HashMap<>();
+
+    private final Set<Value> read = new HashSet<>();
+
+    /** Notes a row that the run has read. */
+    public void read(Codec codec, byte[] row) {
+        forEach(codec, row, read::add);
+    }
 
     /** Notes a row that is deleted or overwritten. */
     public void take(Codec codec, byte @Nullable [] row) {
@@ -76,6 +89,12 @@ public final class HiddenValues {
                 displaced.add(found.value());
             }
         });
+        for (Class<?> record : justMade) {
+            Set<Value> own = new HashSet<>();
+            forEach(codec, before, own::add);
+            besideAllMade.computeIfAbsent(record, _ -> own).retainAll(own);
+        }
+        justMade.clear();
         Map<Integer, List<StoredValue>> old = recordsByPlace(codec, before);
         recordsByPlace(codec, after).forEach((place, now) -> compare(old.getOrDefault(place, List.of()), now));
     }
@@ -123,7 +142,7 @@ public final class HiddenValues {
     void noteMade(Class<?> record, boolean placed) {
         made.add(record);
         if (!placed) {
-            madeWithoutPlace.add(record);
+            justMade.add(record);
         }
     }
 
@@ -155,7 +174,8 @@ public final class HiddenValues {
         return Stream.of(
                         gone.stream().filter(value -> made.contains(value.record()) || isBroughtWithout(value)),
                         ousted.stream(),
-                        displaced.stream().filter(value -> madeWithoutPlace.contains(value.record())),
+                        displaced.stream().filter(value -> besideAllMade.containsKey(value.record())),
+                        read.stream().filter(this::mayHaveACopyElsewhere),
                         succeeded.stream()
                                 .filter(old -> kept.contains(ByteBuffer.wrap(old.toBytes(true))))
                                 .flatMap(HiddenValues::valuesOf)
@@ -163,6 +183,11 @@ public final class HiddenValues {
                 .flatMap(values -> values)
                 .map(Value::tag)
                 .collect(Collectors.toSet());
+    }
+
+    private boolean mayHaveACopyElsewhere(Value value) {
+        Set<Value> beside = besideAllMade.get(value.record());
+        return beside != null && !beside.contains(value);
     }
 
     private boolean isBroughtWithout(Value value) {

@@ -15,7 +15,7 @@ public final class Balance {
 
     /**
      * Whether the run must do and count exactly what release 0.2.0 does. There {@code ==} in a method named {@code equals} may
-     * compare identities, and a JDK call that works on a part of a value pays for all of it.
+     * compare identities, a JDK call that works on a part of a value pays for all of it, and a few calls differ from Java's.
      */
     public boolean olderRules;
 

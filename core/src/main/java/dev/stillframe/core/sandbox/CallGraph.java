@@ -28,6 +28,15 @@ final class CallGraph {
         boolean isStatic() {
             return Bytecode.has(method.access, Opcodes.ACC_STATIC);
         }
+
+        boolean isServiceMethod() {
+            return isStatic()
+                    && Bytecode.has(method.access, Opcodes.ACC_PUBLIC)
+                    && method.desc.matches("\\(L" + Bytecode.API + "(Read|Update);.*")
+                    && type.visibleAnnotations != null
+                    && type.visibleAnnotations.stream()
+                            .anyMatch(mark -> mark.desc.equals("L" + Bytecode.API + "Service;"));
+        }
     }
 
     private final Classes classes;

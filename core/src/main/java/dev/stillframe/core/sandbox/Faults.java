@@ -62,6 +62,10 @@ public final class Faults {
 
     private static Throwable replace(Throwable original, Throwable replacement) {
         replacement.setStackTrace(original.getStackTrace());
+        // What the JDK gives as the cause of a failed parse is left out, since its message is no steadier.
+        if (!Meter.current().olderRules && !(original instanceof DateTimeException)) {
+            replacement.initCause(original.getCause());
+        }
         return replacement;
     }
 }

@@ -12,6 +12,7 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
@@ -21,12 +22,12 @@ import org.objectweb.asm.tree.analysis.SourceInterpreter;
 import org.objectweb.asm.tree.analysis.SourceValue;
 import org.objectweb.asm.tree.analysis.Value;
 
-/** Follows one method's tables to the calls that take them, and its argument into the keys of those calls. */
+/** Follows one method's tables to the calls that take them, and its parameters into the keys of those calls. */
 final class KeyTracer extends Interpreter<KeyTracer.Traced> {
     /** Stands for a whole key, among the places of a key's components. */
     static final int WHOLE = -1;
 
-    private static final int ARGUMENT_SLOT = 1;
+    private static final Set<Object> LEAST = Set.of("", Integer.MIN_VALUE, Long.MIN_VALUE);
     private static final Set<String> BOXES = Set.of("Boolean", "Byte", "Character", "Short", "Integer", "Long");
 
     /** A value, of which nothing is known unless it has a source. */
@@ -37,10 +38,10 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
         }
     }
 
-    private sealed interface Source {}
+    sealed interface Source {}
 
-    /** @param accessor the method of the argument that gives the value, or empty if that is the argument itself */
-    private record Argument(String accessor) implements Source {}
+    /** @param accessor the method of the parameter that gives the value, or empty if that is the parameter itself */
+    record Argument(int parameter, String accessor) implements Source {}
 
     private record Successor(Argument of) implements Source {}
 
@@ -50,12 +51,13 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
     private final SourceInterpreter sizes = new SourceInterpreter();
     private final Classes classes;
     private final boolean isStatic;
+    private int parameters;
 
-    /** The operands of each call, as the last and so the least certain visit found them. */
-    private final Map<MethodInsnNode, List<Traced>> calls = new HashMap<>();
+    /** The operands of each call or lambda, as the last and so the least certain visit found them. */
+    private final Map<AbstractInsnNode, List<Traced>> calls = new HashMap<>();
 
-    /** For a record or an array that is made here, the accessors of the argument that give its parts. */
-    private final Map<Source, Map<Integer, String>> parts = new HashMap<>();
+    /** For a record or an array that is made here, its first parts. */
+    private final Map<Source, List<Traced>> parts = new HashMap<>();
 
     /** What has been put in a variable, or has met another value. */
     private final Set<Source> escaped = new HashSet<>();
@@ -75,16 +77,18 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
     @Nullable
     MethodInsnNode callThatTakes(FieldInsnNode field) {
         var value = new Pushed(field);
-        List<MethodInsnNode> takers = calls.entrySet().stream()
+        List<AbstractInsnNode> takers = calls.entrySet().stream()
                 .filter(call -> call.getValue().size() > 1
                         && value.equals(call.getValue().get(1).source()))
                 .map(Map.Entry::getKey)
                 .toList();
-        return takers.size() == 1 && !escaped.contains(value) ? takers.getFirst() : null;
+        return takers.size() == 1 && !escaped.contains(value) && takers.getFirst() instanceof MethodInsnNode call
+                ? call
+                : null;
     }
 
-    /** For a read of a table, the parts that every key which it can find has in common with the argument, and their accessors. */
-    Map<Integer, String> fixedPartsOf(MethodInsnNode read) {
+    /** For a read of a table, the parts that every key which it can find has in common with the parameters. */
+    Map<Integer, Argument> fixedPartsOf(MethodInsnNode read) {
         List<Traced> operands = calls.getOrDefault(read, List.of());
         return switch (read.name) {
             case String name when name.equals("get") && operands.size() == 3 -> partsOf(operands.get(2));
@@ -98,21 +102,66 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
                 if (to.source() instanceof Successor next && next.of().equals(from.source())) {
                     yield partsOf(from);
                 }
-                yield firstOf(from).equals(firstOf(to)) ? firstOf(from) : Map.of();
+                yield firstOf(from).equals(firstOf(to))
+                                || beginsNext(to, firstOf(from).get(0))
+                        ? firstOf(from)
+                        : Map.of();
             }
             default -> Map.of();
         };
     }
 
-    private Map<Integer, String> partsOf(Traced key) {
-        return key.source() instanceof Argument argument
-                ? Map.of(WHOLE, argument.accessor())
-                : parts.getOrDefault(key.source(), Map.of());
+    /** The same in terms of this method's parameters, given those of a method that it calls or makes a lambda of. */
+    Map<Integer, Argument> fixedPartsOf(AbstractInsnNode call, Map<Integer, Argument> inCallee) {
+        List<Traced> operands = calls.getOrDefault(call, List.of());
+        Map<Integer, Argument> fixed = new HashMap<>();
+        inCallee.forEach((part, argument) -> {
+            if (argument.parameter() >= operands.size()) {
+                return;
+            }
+            Traced given = operands.get(argument.parameter());
+            if (part == WHOLE && argument.accessor().isEmpty()) {
+                fixed.putAll(partsOf(given));
+            } else if (given.source() instanceof Argument own
+                    && (own.accessor().isEmpty() || argument.accessor().isEmpty())) {
+                fixed.put(part, new Argument(own.parameter(), own.accessor() + argument.accessor()));
+            }
+        });
+        return fixed;
     }
 
-    private Map<Integer, String> firstOf(Traced key) {
-        String accessor = partsOf(key).get(0);
-        return accessor == null ? Map.of() : Map.of(0, accessor);
+    private Map<Integer, Argument> partsOf(Traced key) {
+        if (key.source() instanceof Argument argument) {
+            return Map.of(WHOLE, argument);
+        }
+        List<Traced> values = parts.getOrDefault(key.source(), List.of());
+        Map<Integer, Argument> fixed = new HashMap<>();
+        for (int place = 0; place < values.size(); place++) {
+            if (values.get(place).source() instanceof Argument argument) {
+                fixed.put(place, argument);
+            }
+        }
+        return fixed;
+    }
+
+    private Map<Integer, Argument> firstOf(Traced key) {
+        Argument first = partsOf(key).get(0);
+        return first == null ? Map.of() : Map.of(0, first);
+    }
+
+    /** As {@code new Key(id + 1, 0)} does, which is taken to mean the first key after those of {@code id}. */
+    private boolean beginsNext(Traced key, @Nullable Argument id) {
+        List<Traced> values = parts.getOrDefault(key.source(), List.of());
+        return id != null
+                && !values.isEmpty()
+                && new Successor(id).equals(values.getFirst().source())
+                && values.stream().skip(1).allMatch(KeyTracer::isLeast);
+    }
+
+    private static boolean isLeast(Traced value) {
+        return is(value, Opcodes.ICONST_0)
+                || is(value, Opcodes.LCONST_0)
+                || (value.source() instanceof Pushed(LdcInsnNode constant) && LEAST.contains(constant.cst));
     }
 
     @Override
@@ -122,7 +171,7 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
 
     @Override
     public Traced newParameterValue(boolean isInstanceMethod, int local, Type type) {
-        return new Traced(type.getSize(), isStatic && local == ARGUMENT_SLOT ? new Argument("") : null);
+        return new Traced(type.getSize(), isStatic ? new Argument(parameters++, "") : null);
     }
 
     @Override
@@ -160,7 +209,7 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
     @Override
     public Traced ternaryOperation(AbstractInsnNode instruction, Traced array, Traced index, Traced item) {
         if (array.source() instanceof Pushed made && is(index, Opcodes.ICONST_0)) {
-            parts.put(made, accessorsOf(List.of(item)));
+            parts.put(made, List.of(item));
         }
         return new Traced(1, null);
     }
@@ -168,20 +217,24 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
     @Override
     public Traced naryOperation(AbstractInsnNode instruction, List<? extends Traced> operands) {
         int size = sizes.naryOperation(instruction, List.of()).size;
+        calls.put(instruction, List.copyOf(operands));
         if (!(instruction instanceof MethodInsnNode call)) {
             return new Traced(size, null);
         }
-        calls.put(call, List.copyOf(operands));
         Source first = operands.isEmpty() ? null : operands.getFirst().source();
         if (first instanceof Pushed && keepsItsArguments(call)) {
-            parts.put(first, accessorsOf(operands.subList(1, operands.size())));
+            parts.put(first, List.copyOf(operands.subList(1, operands.size())));
         }
         if (isBoxing(call)) {
             return new Traced(size, first instanceof Pushed ? null : first);
         }
-        boolean accesses =
-                call.getOpcode() == Opcodes.INVOKEVIRTUAL && operands.size() == 1 && new Argument("").equals(first);
-        return new Traced(size, accesses ? new Argument(call.name) : null);
+        if (call.getOpcode() == Opcodes.INVOKEVIRTUAL
+                && operands.size() == 1
+                && first instanceof Argument whole
+                && whole.accessor().isEmpty()) {
+            return new Traced(size, new Argument(whole.parameter(), call.name));
+        }
+        return new Traced(size, null);
     }
 
     @Override
@@ -208,16 +261,6 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
         return record != null
                 && !Records.altersArguments(record)
                 && Records.canonicalConstructor(record).anyMatch(constructor -> constructor.desc.equals(call.desc));
-    }
-
-    private static Map<Integer, String> accessorsOf(List<? extends Traced> values) {
-        Map<Integer, String> accessors = new HashMap<>();
-        for (int place = 0; place < values.size(); place++) {
-            if (values.get(place).source() instanceof Argument argument) {
-                accessors.put(place, argument.accessor());
-            }
-        }
-        return accessors;
     }
 
     private static boolean is(Traced value, int opcode) {

@@ -120,8 +120,8 @@ class EvolvingTypesTest {
         assertThat(stage.update(0, "back.remake", "'send'").message()).contains("rolled back");
         assertThat(stage.update(0, "back.remake", "'part'").message()).contains("rolled back");
         assertThat(stage.update(0, "back.remake", "'unlike'").message()).contains("rolled back");
-        stage.update(0, "back.remake", "'whole'").result();
-        stage.update(0, "back.remake", "'copy'").result();
+        assertThat(stage.update(0, "back.remake", "'whole'").message()).contains("rolled back");
+        assertThat(stage.update(0, "back.remake", "'copy'").message()).contains("rolled back");
         stage.update(0, "back.remake", "'back'").result();
         stage.cluster.deploy(SECOND, 1);
         stage.awaitOutcome(0, "back.user", "{}", RICH.replace("'logins':0", "'logins':1"));

@@ -41,8 +41,8 @@ class HiddenFieldsTest {
                     cx.put(BOARDS, 1, new Board(List.of(List.of(all.get(0)), List.of(all.get(1)))));
                 }
                 @Exposed public static void run(Update cx, String what) {
-                    List<Line> all = cx.get(LISTS, 1).orElseThrow().all();
-                    List<List<Item>> columns = cx.get(BOARDS, 1).orElseThrow().columns();
+                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|mail|fresh|add") ? null : cx.get(LISTS, 1).orElseThrow().all();
+                    List<List<Item>> columns = what.matches("stack|add") ? cx.get(BOARDS, 1).orElseThrow().columns() : null;
                     switch (what) {
                         case "renumber" -> cx.put(LISTS, 2, new Lines(List.of(line(1, "lamp", "", 0), line(2, "mug", "", 0))));
                         case "move" -> cx.put(LISTS, 1, new Lines(List.of(all.get(0), all.get(2), line(1, "shirt", "L", 0))));
@@ -75,6 +75,9 @@ class HiddenFieldsTest {
                         case "audit" -> { cx.put(LINES, 4, cx.get(LINES, 1).orElseThrow()); cx.put(LINES, 1, cx.get(LINES, 3).orElseThrow()); }
                         case "promote" -> { cx.delete(LINES, 1); cx.put(LINES, 5, cx.get(LINES, 3).orElseThrow()); }
                         case "restock" -> cx.put(CARTS, 1, new Cart(List.of(cx.get(LINES, 3).orElseThrow()), cx.get(CARTS, 1).orElseThrow().lines()));
+                        case "stage" -> cx.put(LINES, 4, line(cx.get(LINES, 1).orElseThrow().number(), "quill", "", 0));
+                        case "mail" -> cx.send(Shop::hear, line(cx.scan(LINES, null, null, 1).getFirst().value().number(), "quill", "", 0));
+                        case "fresh" -> cx.put(LINES, 4, line(cx.get(LINES, 3).orElseThrow().number(), "quill", "", 0));
                         case "append" -> cx.put(LISTS, 1, new Lines(List.of(all.get(0), all.get(1), all.get(2), line(4, "cap", "", 0))));
                         case "shrink" -> cx.put(LISTS, 1, new Lines(all.subList(1, all.size())));
                         case "refile" -> { cx.delete(LISTS, 1); cx.put(LISTS, 9, new Lines(all)); }
@@ -136,6 +139,18 @@ class HiddenFieldsTest {
     @ValueSource(strings = {"confirm", "audit", "promote", "restock"})
     void soIsOneThatMayHaveBeenRemadeEarlier(String what) {
         aRecordThatMayBeAnOldOneRemadeIsRefused(what);
+    }
+
+    /** A later update may put it in the old one's place, also when the newer version is back. */
+    @ParameterizedTest
+    @ValueSource(strings = {"stage", "mail"})
+    void soIsOneThatMayBeACopyForLater(String what) {
+        aRecordThatMayBeAnOldOneRemadeIsRefused(what);
+    }
+
+    @Test
+    void aCopyOfOneThatHasNoneIsTaken() {
+        stage.update(0, "shop.run", "'fresh'").result();
     }
 
     @Test

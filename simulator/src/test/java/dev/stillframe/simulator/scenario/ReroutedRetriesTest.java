@@ -3,6 +3,7 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
 import java.util.List;
@@ -70,6 +71,26 @@ class ReroutedRetriesTest {
         haveRun("component");
         List<String> first = orders("first");
         stage.cluster.deploy(changed("component"), 1);
+        stage.cluster.machines().forEach(Machine::kill);
+        stage.cluster.machines().forEach(machine -> machine.clocks().misset(8 * 3_600_000_000L));
+        stage.cluster.machines().forEach(Machine::start);
+        stage.cluster.awaitReady();
+
+        assertThat(orders("first")).isEqualTo(first);
+    }
+
+    @Test
+    void alsoIfAGroupThatIsYoungerThanTheDeploymentSeesTheLeap() {
+        stage.runFor(20_000);
+        haveRun("component");
+        List<String> first = orders("first");
+        stage.cluster.deploy(changed("component"), 1);
+        stage.cluster.foundGroupsFrom(stage.cluster.awaitLeader(0));
+        stage.cluster.begin(NextEpoch.addGroups(stage.cluster.topology(), 1)).forEach(Machine::start);
+        stage.cluster.machines().forEach(machine -> machine.hear(stage.cluster.topology()));
+        stage.runFor(500);
+        stage.administer(0, 0, new Command.MoveShard("shop-0", 2)).body();
+        stage.runFor(1_000);
         stage.cluster.machines().forEach(Machine::kill);
         stage.cluster.machines().forEach(machine -> machine.clocks().misset(8 * 3_600_000_000L));
         stage.cluster.machines().forEach(Machine::start);

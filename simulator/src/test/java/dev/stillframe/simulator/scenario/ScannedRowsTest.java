@@ -25,12 +25,30 @@ class ScannedRowsTest {
                     }
                 }
                 @Exposed public static int find(Read cx, Query query) { long id = query.member(); %s; }
+                HELPERS
             }
             """;
+
+    private static final String HELPERS = """
+            static int count(Context cx, long member, int depth) { return depth > 0 ? count(cx, member, depth - 1) : cx.scanPrefix(LOANS, 9, member).size(); }
+            static int count(Read cx, Loan loan) { return cx.get(LOANS, loan).isPresent() ? 1 : 0; }
+            static int count(Query query, Read cx) { return count(cx, query.member(), 0); }
+            """;
+
+    private static Stage stageWith(String finder) {
+        String helpers = finder.startsWith("return count") ? HELPERS : "";
+        return new Stage(TestJars.compile(SOURCE.formatted(finder).replace("HELPERS", helpers)), 1);
+    }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "return cx.scan(LOANS, new Loan(id, 0), new Loan(id + 1, 0), 10).size()",
+                "return (int) Stream.of(6, 7).filter(book -> cx.get(LOANS, new Loan(id, book)).isPresent()).count()",
+                "return count(cx, id, 2)",
+                "return count(cx, new Loan(id, 7))",
+                "return count(query, cx)",
+                "class Namesake { static int find(Read cx, Query query) { return 0; } } return Namesake.find(cx, query) + cx.scanPrefix(LOANS, 10, id).size()",
                 "return cx.scan(NAMES, id, id + 1, 1).size()",
                 "return cx.scanPrefix(LOANS, 10, id).size()",
                 "return cx.scanPrefix(LOANS, 10, query.member(), query.book()).size()",
@@ -38,7 +56,7 @@ class ScannedRowsTest {
                 "var loan = new Loan(id, query.book()); return cx.get(LOANS, loan).isPresent() ? 1 : cx.scanPrefix(LOANS, 1, id).size()"
             })
     void aRowThatNoScanCouldFindIsRefused(String finder) {
-        var stage = new Stage(TestJars.compile(SOURCE.formatted(finder)), 1);
+        var stage = stageWith(finder);
 
         assertThat(stage.update(0, "items.load", "{'first':0,'count':100}").message())
                 .contains("could never be found");
@@ -53,6 +71,12 @@ class ScannedRowsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "return cx.scan(LOANS, new Loan(id, 12), new Loan(id + 1, 12), 10).size()",
+                "return (int) Stream.of(6L, id).filter(member -> cx.get(LOANS, new Loan(member, 7)).isPresent()).count()",
+                "return count(cx, id, 0) + count(cx, query.book(), 0)",
+                "return count(cx, new Loan(id + 1, 7))",
+                "return count(new Query(1, 1), cx)",
+                "class All { static int of(Read cx, long member) { return cx.scanPrefix(LOANS, 9, member).size() + of(cx, member + 1); } } return All.of(cx, id)",
                 "return cx.scan(NAMES, id, id + 2, 2).size()",
                 "return cx.scan(NAMES, id, null, 2).size()",
                 "return cx.scan(NAMES, query.book(), id + 1, 2).size()",
@@ -67,7 +91,7 @@ class ScannedRowsTest {
                 "return cx.get(FOLDED, new Folded(id, 7)).isPresent() ? 1 : 0"
             })
     void aRowThatSomeScanMayFindIsPutAsBefore(String finder) {
-        var stage = new Stage(TestJars.compile(SOURCE.formatted(finder)), 1);
+        var stage = stageWith(finder);
 
         stage.update(0, "items.load", "{'first':0,'count':100}").result();
     }

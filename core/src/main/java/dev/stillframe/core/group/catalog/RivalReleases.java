@@ -47,10 +47,10 @@ public final class RivalReleases {
             return ended.equals(Moment.NEVER) ? new Rival(release, now, life, computing) : this;
         }
 
-        /** Keys last by running time, which no leap of the stamps hurries. A new group has only the stamp to go by. */
+        /** Keys last by running time, which no leap of the stamps hurries. A group that is younger counts from its own start. */
         private boolean hasLapsed(Moment now) {
             long ran = now.runningMicros() - ended.runningMicros();
-            return now.stamp() - ended.stamp() >= lifeMicros && (ran < 0 || ran >= lifeMicros);
+            return now.stamp() - ended.stamp() >= lifeMicros && (ran < 0 ? now.runningMicros() : ran) >= lifeMicros;
         }
 
         /** Whether it might pick another shard for a call than a running method does. */

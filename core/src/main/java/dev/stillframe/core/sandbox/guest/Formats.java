@@ -23,6 +23,22 @@ public final class Formats {
 
     private static final Pattern UPPER_CASE = Pattern.compile("%[^a-zA-Z%]*S");
 
+    private static final Pattern HASH = Pattern.compile("%[^a-zA-Z%]*[hH]");
+
+    /** An argument of a format that may ask for its hash as well as its text. */
+    @SuppressWarnings("EqualsHashCode")
+    private record Hashed(Object value, String text) {
+        @Override
+        public int hashCode() {
+            return Values.hashOf(value);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+
     private Formats() {}
 
     public static String formatted(String format, @Nullable Object @Nullable [] arguments) {
@@ -40,6 +56,9 @@ public final class Formats {
         long longest = 0;
         boolean upperCase =
                 format.indexOf('S') >= 0 && UPPER_CASE.matcher(format).find();
+        boolean hashes = !Meter.current().olderRules
+                && (format.indexOf('h') >= 0 || format.indexOf('H') >= 0)
+                && HASH.matcher(format).find();
         for (int i = 0; i < steady.length; i++) {
             Object argument = steady[i];
             if (argument instanceof Number || argument instanceof Character || argument instanceof Boolean) {
@@ -47,7 +66,7 @@ public final class Formats {
                 longest = Math.max(longest, NUMBER_CHARS + Costs.digitsOf(argument));
             } else if (argument != null) {
                 String text = Strings.piece(argument);
-                steady[i] = text;
+                steady[i] = hashes ? new Hashed(argument, text) : text;
                 if (upperCase) {
                     Cases.payForUpperCaseAtOnce(text);
                 }

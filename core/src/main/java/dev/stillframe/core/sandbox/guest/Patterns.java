@@ -122,17 +122,25 @@ public final class Patterns {
     private static CharSequence counted(Pattern pattern, CharSequence input) {
         String regex = pattern.pattern();
         Meter.charge(regex.length(), MATCHER_BYTES);
-        if (input.length() > MAX_CHARS_FOR_REPEATED_GROUPS
-                && (regex.contains(")*") || regex.contains(")+") || regex.contains("){"))) {
-            throw Meter.current().exceed(Resource.STACK);
-        }
-        return new Counted(input instanceof String text ? text : Strings.piece(input));
+        boolean repeatsGroup = regex.contains(")*") || regex.contains(")+") || regex.contains("){");
+        lengthOf(input, repeatsGroup);
+        String text = input instanceof String plain ? plain : Strings.piece(input);
+        // A matcher that is reset sees what has become of its builder.
+        return new Counted(input instanceof StringBuilder && !Meter.current().olderRules ? input : text, repeatsGroup);
     }
 
-    private record Counted(String text) implements CharSequence {
+    private static int lengthOf(CharSequence text, boolean repeatsGroup) {
+        int length = text.length();
+        if (length > MAX_CHARS_FOR_REPEATED_GROUPS && repeatsGroup) {
+            throw Meter.current().exceed(Resource.STACK);
+        }
+        return length;
+    }
+
+    private record Counted(CharSequence text, boolean repeatsGroup) implements CharSequence {
         @Override
         public int length() {
-            return text.length();
+            return lengthOf(text, repeatsGroup);
         }
 
         @Override
@@ -144,12 +152,12 @@ public final class Patterns {
         @Override
         public String subSequence(int start, int end) {
             Meter.current().loop(4, 48);
-            return Strings.piece(text.substring(start, end));
+            return Strings.piece(text.subSequence(start, end));
         }
 
         @Override
         public String toString() {
-            return text;
+            return text instanceof String plain ? plain : Strings.piece(text);
         }
     }
 }

@@ -85,13 +85,13 @@ final class KeptFields {
     @Nullable
     Object readRow(TableType table, byte[] bytes) {
         Object value = table.value().fromBytes(bytes);
-        unknown.noteRow(table.value(), value, bytes);
+        noteRow(table.value(), value, bytes);
         return value;
     }
 
     List<Row<Object, Object>> noteRows(TableType table, List<Row<Object, Object>> rows, List<Entry> stored) {
         for (int i = 0; i < rows.size(); i++) {
-            unknown.noteRow(table.value(), rows.get(i).value(), stored.get(i).value());
+            noteRow(table.value(), rows.get(i).value(), stored.get(i).value());
         }
         return rows;
     }
@@ -114,6 +114,13 @@ final class KeptFields {
             hidden.replace(codec, replaced, whole);
         }
         return whole;
+    }
+
+    private void noteRow(Codec codec, @Nullable Object value, byte[] bytes) {
+        unknown.noteRow(codec, value, bytes);
+        if (guarding && appliesTo(codec)) {
+            hidden.read(codec, bytes);
+        }
     }
 
     private void noteLetter(Codec codec, @Nullable Object value, byte[] bytes) {

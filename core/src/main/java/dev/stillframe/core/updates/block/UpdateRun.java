@@ -117,7 +117,7 @@ final class UpdateRun extends Run implements Update {
                     refusal = new Failure(
                             Code.SERVICE_ERROR,
                             path()
-                                    + " drops a record that has fields of a version that was rolled back, or moves or copies one,"
+                                    + " drops a record that has fields of a version that was rolled back, or moves, copies or reads one,"
                                     + " and makes one of its type that might need them; deploy that version again, or a new jar, which gives those fields up");
                 }
             }

@@ -1,0 +1,33 @@
+# Bug 264: rows in the wrong shard were still acknowledged, if their reads lay in a lambda or a helper
+
+Found by the tester of the fixes (a model). It is a gap in the fix of bug 6.
+
+## How it showed
+
+A batch put 1,000 rows, and about 250 were found. The only read was a `get` in a lambda, a scan from `new Key(id, 0)` to `new Key(id + 1, 0)`,
+or a plain `get` in a method that had a namesake in another class.
+
+## Cause
+
+`KeyedLookups` followed a shard key inside one method only, and knew a method by its name and descriptor alone.
+
+## Fix
+
+It takes each read out through the static methods and lambdas that lead to it, to every service method that does. A range that ends at
+the next key with zeroes, empty strings or least values after it is taken for one owner's.
+
+Still not checked is a table that is passed around or read in an instance method, or whose key is made by a second constructor. Declaring
+the table covers those.
+
+## Test
+
+The first six cases of `ScannedRowsTest.aRowThatNoScanCouldFindIsRefused`, seen to fail without the fix. Six more must not be refused.
+
+## Scripts
+
+`keyed-reads-not-traced` passes by the refusals, also with `CONTROL=1`. So do those of bug 6.
+
+## Cost
+
+Such a range could also find the next owner's rows with negative numbers. A program that puts those in this owner's shard on purpose must declare
+the table `perShard()`.
