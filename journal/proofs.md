@@ -21,6 +21,9 @@ aggregate signatures would save nothing worth having. Only a narrower tree would
 Rows are proved after the chain has ended, and not as they are fetched. So the cache and the fetches stay as they are,
 each group sends one tree with its upper levels shared, and the whole proof costs one more round trip.
 
+That was format 1. Its trees showed the neighbours of what was read, so in format 2 the replicas sign the rows themselves:
+see [bug 135](bug-135-proof-shows-neighbours.md).
+
 ## Sign on demand
 
 The design had replicas sign every digest. Replicas trust their links, so only outsiders need signatures. A replica now

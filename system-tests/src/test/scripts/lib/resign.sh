@@ -2,7 +2,7 @@
 resign() {
   cat >"$WORK/Resign.java" <<'J'
 import com.fasterxml.jackson.databind.*; import com.fasterxml.jackson.databind.node.*;
-import dev.stillframe.core.base.wire.Decoder; import dev.stillframe.core.group.ledger.Header; import dev.stillframe.core.reads.proof.*;
+import dev.stillframe.core.reads.proof.*;
 import java.io.File; import java.nio.file.*; import java.util.*;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 public class Resign {
@@ -16,18 +16,17 @@ public class Resign {
     JsonNode answer = new ObjectMapper().readTree(new File(args[0]));
     ObjectNode proof = answer.withObject("/proof"), group = answer.withObject("/proof/groups/0");
     byte[] cluster = proof.get("cluster").binaryValue();
-    var headers = new ArrayList<Header>();
-    for (JsonNode header : group.get("headers")) headers.add(Header.read(new Decoder(header.binaryValue())));
+    var shown = new Extract(group.get("height").asLong(), group.get("rows").binaryValue());
     var certificate = new ArrayList<Signature>();
     ArrayNode listed = group.putArray("certificate");
     for (String signer : List.of(args).subList(1, args.length)) {
-      certificate.add(new Signature(node(signer), sign(signer, Signature.statement(cluster, 0, headers.getLast().digest()))));
+      certificate.add(new Signature(node(signer), sign(signer, Signature.statement(2, cluster, 0, shown.digest(answer.get("frame").asLong())))));
       listed.addObject().put("node", signer.substring(0, 5)).put("signature", certificate.getLast().bytes());
     }
     JsonNode call = proof.get("call");
-    var whole = new Proof(cluster, node(args[1]),
+    var whole = new Proof(2, cluster, node(args[1]),
         new Proof.Call(call.get("service").asText(), call.get("method").asText(), call.get("argument").asText(), call.get("caller").asText()),
-        List.of(new Evidence(0, new Excerpt(headers, group.get("rows").binaryValue()), certificate)));
+        List.of(new Evidence(0, shown, certificate)));
     proof.put("node", args[1].substring(0, 5)).put("signature", sign(args[1], whole.statement(answer.get("frame").asLong(), answer.get("token").asText())));
     System.out.println(answer);
   }

@@ -6,7 +6,12 @@ import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.state.ProvenRows;
+import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.reads.proof.Evidence;
+import dev.stillframe.core.reads.proof.Excerpt;
+import dev.stillframe.core.reads.proof.Extract;
+import dev.stillframe.core.reads.proof.ExtractedRows;
+import dev.stillframe.core.reads.proof.Shown;
 import dev.stillframe.core.reads.proof.Signature;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -18,32 +23,39 @@ import java.util.Set;
  *
  * @param maySkew false before cluster version 3, when no group had a {@link Skew} and no proof showed that
  */
-record ProvenGroup(long height, ProvenRows rows, boolean maySkew) {
+record ProvenGroup(long height, Rows rows, boolean maySkew) {
     static ProvenGroup of(Evidence evidence, byte[] cluster, long frame, PublicKeys keys) throws InvalidProof {
         String group = Topology.groupName(evidence.group());
-        List<Header> headers = evidence.excerpt().headers();
-        checkCertificate(evidence, cluster, keys);
-        checkFrame(group, headers, frame);
+        checkCertificate(evidence, cluster, frame, keys);
         try {
-            ProvenRows rows = ProvenRows.parse(evidence.excerpt().rows());
-            if (!Arrays.equals(rows.rootHash(), headers.getFirst().root())) {
-                throw new InvalidProof("the rows of " + group + " are not those of its certified state");
-            }
-            return new ProvenGroup(
-                    headers.getFirst().height(),
-                    rows,
-                    headers.getFirst().regime().version() >= Version.THIRD);
+            return switch (evidence.shown()) {
+                case Excerpt excerpt -> of(group, excerpt, frame);
+                // Its signers have vouched for the frame, the height and the rows themselves.
+                case Extract extract -> new ProvenGroup(extract.height(), ExtractedRows.parse(extract.rows()), true);
+            };
         } catch (MalformedException e) {
             throw new InvalidProof("the rows of " + group + " are malformed: " + e.getMessage());
         }
     }
 
-    private static void checkCertificate(Evidence evidence, byte[] cluster, PublicKeys keys) throws InvalidProof {
+    private static ProvenGroup of(String group, Excerpt excerpt, long frame) throws InvalidProof {
+        checkFrame(group, excerpt.headers(), frame);
+        Header header = excerpt.headers().getFirst();
+        ProvenRows rows = ProvenRows.parse(excerpt.rows());
+        if (!Arrays.equals(rows.rootHash(), header.root())) {
+            throw new InvalidProof("the rows of " + group + " are not those of its certified state");
+        }
+        return new ProvenGroup(header.height(), rows, header.regime().version() >= Version.THIRD);
+    }
+
+    private static void checkCertificate(Evidence evidence, byte[] cluster, long frame, PublicKeys keys)
+            throws InvalidProof {
         Topology topology = keys.topology();
         String certificate = "the certificate of " + Topology.groupName(evidence.group());
-        byte[] digest = evidence.excerpt().headers().getLast().digest();
-        byte[] statement = Signature.statement(cluster, evidence.group(), digest);
-        long stamp = evidence.excerpt().headers().getLast().stamp();
+        Shown shown = evidence.shown();
+        byte[] statement = Signature.statement(shown.format(), cluster, evidence.group(), shown.digest(frame));
+        long stamp =
+                shown instanceof Excerpt excerpt ? excerpt.headers().getLast().stamp() : frame;
         Set<Integer> signers = new HashSet<>();
         for (Signature signature : evidence.certificate()) {
             String signer = topology.nodeName(signature.node());
@@ -54,9 +66,9 @@ record ProvenGroup(long height, ProvenRows rows, boolean maySkew) {
                 throw new InvalidProof(certificate + " names " + signer + " twice");
             }
             if (!keys.hasSigned(signature.node(), stamp, statement, signature.bytes())) {
-                throw new InvalidProof(
-                        certificate + " has a signature that " + signer
-                                + " did not make of this header. It was altered, or is from another cluster, or from a key that had been retired");
+                throw new InvalidProof(certificate + " has a signature that " + signer + " did not make of "
+                        + (shown instanceof Excerpt ? "this header" : "these rows at this frame and height")
+                        + ". It was altered, or is from another cluster, or from a key that had been retired");
             }
         }
         int majority = keys.majorityAt(stamp);

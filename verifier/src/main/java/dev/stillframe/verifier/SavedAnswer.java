@@ -8,7 +8,9 @@ import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.reads.proof.Evidence;
 import dev.stillframe.core.reads.proof.Excerpt;
+import dev.stillframe.core.reads.proof.Extract;
 import dev.stillframe.core.reads.proof.Proof;
+import dev.stillframe.core.reads.proof.Shown;
 import dev.stillframe.core.reads.proof.Signature;
 import dev.stillframe.core.reads.proof.TraceDigest;
 import java.io.UncheckedIOException;
@@ -38,8 +40,9 @@ record SavedAnswer(
         }
         JsonValue proof = answer.get("proof");
         long format = proof.get("format").number();
-        if (format != Proof.FORMAT) {
-            throw new InvalidProof("the proof has format " + format + ", and this release reads " + Proof.FORMAT);
+        if (format != Excerpt.FORMAT && format != Extract.FORMAT) {
+            throw new InvalidProof(
+                    "the proof has format " + format + ", and this release reads 1 to " + Extract.FORMAT);
         }
         answer.only("result", "heights", "frame", "token", "sub_reads", "trace", "proof");
         return new SavedAnswer(
@@ -49,7 +52,7 @@ record SavedAnswer(
                 answer.get("token").text(),
                 answer.get("sub_reads").number(),
                 answer.node().has("trace") ? traceDigest(answer.get("trace")) : null,
-                proof(proof, topology),
+                proof((int) format, proof, topology),
                 proof.get("signature").bytes());
     }
 
@@ -75,17 +78,18 @@ record SavedAnswer(
         return Long.parseLong(frame.text());
     }
 
-    private static Proof proof(JsonValue proof, Topology topology) throws InvalidProof {
+    private static Proof proof(int format, JsonValue proof, Topology topology) throws InvalidProof {
         proof.only("format", "call", "cluster", "node", "signature", "groups");
         JsonValue call = proof.get("call").only("service", "method", "argument", "caller");
         List<Evidence> groups = new ArrayList<>();
         for (JsonValue item : proof.get("groups").items()) {
-            Evidence evidence = evidence(item, topology);
+            Evidence evidence = evidence(format, item, topology);
             item.require(
                     groups.isEmpty() || groups.getLast().group() < evidence.group(), "a later group than the last");
             groups.add(evidence);
         }
         return new Proof(
+                format,
                 proof.get("cluster").bytes(),
                 node(proof.get("node"), topology),
                 new Proof.Call(
@@ -96,13 +100,8 @@ record SavedAnswer(
                 groups);
     }
 
-    private static Evidence evidence(JsonValue evidence, Topology topology) throws InvalidProof {
-        evidence.only("group", "headers", "certificate", "rows");
-        List<Header> headers = new ArrayList<>();
-        for (JsonValue header : evidence.get("headers").items()) {
-            headers.add(header(header));
-        }
-        evidence.get("headers").require(headers.size() == 1 || headers.size() == 2, "one or two headers");
+    private static Evidence evidence(int format, JsonValue evidence, Topology topology) throws InvalidProof {
+        Shown shown = format == Excerpt.FORMAT ? excerpt(evidence) : extract(evidence);
         List<Signature> certificate = new ArrayList<>();
         for (JsonValue signature : evidence.get("certificate").items()) {
             signature.only("node", "signature");
@@ -112,8 +111,23 @@ record SavedAnswer(
         }
         return new Evidence(
                 evidence.get("group").named(topology.groupBound(), Topology::groupName, "a group of this cluster"),
-                new Excerpt(headers, evidence.get("rows").bytes()),
+                shown,
                 certificate);
+    }
+
+    private static Extract extract(JsonValue evidence) throws InvalidProof {
+        evidence.only("group", "height", "certificate", "rows");
+        return new Extract(evidence.get("height").number(), evidence.get("rows").bytes());
+    }
+
+    private static Excerpt excerpt(JsonValue evidence) throws InvalidProof {
+        evidence.only("group", "headers", "certificate", "rows");
+        List<Header> headers = new ArrayList<>();
+        for (JsonValue header : evidence.get("headers").items()) {
+            headers.add(header(header));
+        }
+        evidence.get("headers").require(headers.size() == 1 || headers.size() == 2, "one or two headers");
+        return new Excerpt(headers, evidence.get("rows").bytes());
     }
 
     private static Header header(JsonValue encoded) throws InvalidProof {

@@ -15,8 +15,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.Release;
-import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.simulator.Machine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,50 +27,41 @@ import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.junit.jupiter.api.Test;
 
 /** Nobody can edit an answer, and the node that made it cannot lie in it, although it can sign what it likes. */
-class ForgeryTest {
-    private static final Shop SHOP = new Shop(3, 1);
-    private static final Verifier VERIFIER = SHOP.verifier(FIRST);
-    private static final ObjectNode OLD = SHOP.page(0);
-    private static final ObjectNode PAGE = pageAfterChanges();
-
-    private final ObjectNode answer = PAGE.deepCopy();
-
-    private static ObjectNode pageAfterChanges() {
-        SHOP.put("ink", 51);
-        for (int i = 0; i < 6; i++) {
-            SHOP.put("pen-" + i, i);
+abstract class ForgeryTest {
+    /** A shop, and a page from before and from after some changes. */
+    record Pages(Shop shop, Verifier verifier, ObjectNode old, ObjectNode page) {
+        static Pages of(Shop shop) {
+            ObjectNode old = shop.page(0);
+            shop.put("ink", 51);
+            for (int i = 0; i < 6; i++) {
+                shop.put("pen-" + i, i);
+            }
+            return new Pages(shop, shop.verifier(FIRST), old, shop.page(0));
         }
-        return SHOP.page(0);
+    }
+
+    final Shop shop;
+    final Verifier verifier;
+    final ObjectNode old;
+    final ObjectNode page;
+    final ObjectNode answer;
+
+    ForgeryTest(Pages pages) {
+        shop = pages.shop();
+        verifier = pages.verifier();
+        old = pages.old();
+        page = pages.page();
+        answer = page.deepCopy();
     }
 
     @Test
     void changingAnyByteOfTheAnswerFails() throws InvalidProof {
         byte[] json = bytes(answer);
-        VERIFIER.verify(json);
+        verifier.verify(json);
         for (int at = 0; at < json.length; at++) {
             byte[] changed = json.clone();
             changed[at] ^= 1;
-            assertThatThrownBy(() -> VERIFIER.verify(changed), "byte %d", at).isInstanceOf(InvalidProof.class);
-        }
-    }
-
-    @Test
-    void aLiarCannotChangeAnyByteOfTheRowsOrHeaders() throws IOException {
-        ObjectNode group = answer.withObject("/proof/groups/1");
-        byte[] rows = group.get("rows").binaryValue();
-        for (int at = 0; at < rows.length; at++) {
-            group.put("rows", flipped(rows, at));
-            assertLieFails("the rows of g1");
-        }
-        group.put("rows", rows);
-        ArrayNode headers = group.withArray("headers");
-        for (int index = 0; index < headers.size(); index++) {
-            byte[] header = headers.get(index).binaryValue();
-            for (int at = 0; at < header.length; at++) {
-                headers.set(index, flipped(header, at));
-                assertLieFails("header");
-            }
-            headers.set(index, header);
+            assertThatThrownBy(() -> verifier.verify(changed), "byte %d", at).isInstanceOf(InvalidProof.class);
         }
     }
 
@@ -86,14 +75,14 @@ class ForgeryTest {
         saved = "\uFEFF"
                 + saved.replace("3.3333333333333335E9", "3333333333.3333335").replace("\n", "\r\n");
 
-        assertThat(VERIFIER.verify(saved.getBytes(UTF_8)).result()).contains("[51,0]");
+        assertThat(verifier.verify(saved.getBytes(UTF_8)).result()).contains("[51,0]");
     }
 
     @Test
     void aSecondResultCannotHideBehindTheFirst() {
         byte[] twice = answer.toString().replaceFirst("\\{", "{\"result\":0,").getBytes(UTF_8);
 
-        assertThatThrownBy(() -> VERIFIER.verify(twice)).hasMessageContaining("Duplicate field 'result'");
+        assertThatThrownBy(() -> verifier.verify(twice)).hasMessageContaining("Duplicate field 'result'");
     }
 
     @Test
@@ -127,42 +116,6 @@ class ForgeryTest {
 
         answer.withObject("/heights").remove("g2");
         assertLieFails("the read needs g2, which the proof leaves out");
-    }
-
-    @Test
-    void anOlderHeightOfOneGroup() {
-        answer.withArray("/proof/groups").set(1, OLD.at("/proof/groups/1"));
-        answer.withObject("/heights").set("g1", OLD.at("/heights/g1"));
-        assertLieFails("the headers of g1 do not show that height");
-    }
-
-    @Test
-    void anOldAnswerUnderANewFrame() {
-        answer.setAll(OLD.deepCopy());
-        answer.set("frame", PAGE.get("frame"));
-        assertLieFails("do not show that height");
-    }
-
-    @Test
-    void anOldHeaderBeforeANewCertificate() {
-        ArrayNode headers = answer.withArray("/proof/groups/1/headers");
-        JsonNode signed = headers.get(headers.size() - 1);
-        headers.removeAll().add(OLD.at("/proof/groups/1/headers/0")).add(signed);
-        assertLieFails("the second header of g1 does not follow the first");
-    }
-
-    @Test
-    void aFrameBetweenTwoBlocksNeedsBothHeadersAndIsSignedByItsNode() throws InvalidProof {
-        ObjectNode between = countWithTwoHeaders();
-        VERIFIER.verify(bytes(between));
-
-        answer.setAll(between.deepCopy());
-        answer.withArray("/proof/groups/0/headers").remove(0);
-        assertLieFails("the headers of g2 do not show that height");
-
-        // The heights are the same a microsecond later, so only the node's signature can tell.
-        between.put("frame", "" + (between.get("frame").asLong() + 1));
-        assertThatThrownBy(() -> VERIFIER.verify(bytes(between))).hasMessageContaining("is not as g0-r0 signed it");
     }
 
     @Test
@@ -212,17 +165,17 @@ class ForgeryTest {
 
     @Test
     void anotherShardForANullKey() {
-        answer.setAll(SHOP.prove(3, "stock", "which", "null"));
+        answer.setAll(shop.prove(3, "stock", "which", "null"));
         answer.put("result", 1);
         assertLieFails("the result is not what the code computes");
     }
 
     @Test
     void aHiddenRowIsNoExceptionThatAServiceCouldCatch() {
-        answer.setAll(SHOP.prove(0, "front", "careful", "\"pen-0\""));
+        answer.setAll(shop.prove(0, "front", "careful", "\"pen-0\""));
         String neighbour = IntStream.range(1, 6)
                 .mapToObj(i -> "\"pen-" + i + "\"")
-                .filter(name -> SHOP.prove(0, "front", "careful", name).get("heights").properties().stream()
+                .filter(name -> shop.prove(0, "front", "careful", name).get("heights").properties().stream()
                         .allMatch(height -> answer.get("heights").has(height.getKey())))
                 .findFirst()
                 .orElseThrow();
@@ -232,7 +185,7 @@ class ForgeryTest {
 
     @Test
     void anotherJar() {
-        assertThatThrownBy(() -> SHOP.verifier(SECOND).verify(bytes(answer)))
+        assertThatThrownBy(() -> shop.verifier(SECOND).verify(bytes(answer)))
                 .hasMessageContaining("No jar was given for shop (SHA-256 " + Release.versionOf(FIRST));
     }
 
@@ -244,10 +197,10 @@ class ForgeryTest {
 
     @Test
     void aLaterFormat() {
-        answer.withObject("/proof").put("format", 2).put("more", true);
+        answer.withObject("/proof").put("format", 3).put("more", true);
 
-        assertThatThrownBy(() -> VERIFIER.verify(bytes(answer)))
-                .hasMessage("the proof has format 2, and this release reads 1");
+        assertThatThrownBy(() -> verifier.verify(bytes(answer)))
+                .hasMessage("the proof has format 3, and this release reads 1 to 2");
     }
 
     @Test
@@ -256,9 +209,9 @@ class ForgeryTest {
                 .generatePublicKey()
                 .getEncoded();
         List<List<byte[]>> keys = IntStream.range(0, 9)
-                .mapToObj(node -> List.of(replacement, SHOP.publicKey(node)))
+                .mapToObj(node -> List.of(replacement, shop.publicKey(node)))
                 .toList();
-        Verifier later = new Verifier(new PublicKeys(SHOP.cluster.topology(), keys), Limits.DEFAULTS, List.of(FIRST));
+        Verifier later = new Verifier(new PublicKeys(shop.cluster.topology(), keys), Limits.DEFAULTS, List.of(FIRST));
 
         assertThat(later.verify(bytes(answer)).result()).contains("[51,0]");
     }
@@ -272,12 +225,12 @@ class ForgeryTest {
                         "[null, true, -1, 1e400, 0.5, 99999999999999999999, \"\", \"g9\", \"AA==\", \"\\ud800\", [], [[]], {}]")
                 .forEach(oddities::add);
         for (int round = 0; round < 1500; round++) {
-            ObjectNode mangled = PAGE.deepCopy();
+            ObjectNode mangled = page.deepCopy();
             mangle(mangled, oddities, random);
             byte[] json = Shop.JSON.writeValueAsBytes(mangled);
             byte[] input = round % 5 == 0 ? Arrays.copyOf(json, random.nextInt(json.length)) : json;
-            if (input.length < json.length || !mangled.equals(PAGE)) {
-                assertThatThrownBy(() -> VERIFIER.verify(input), "round %d", round)
+            if (input.length < json.length || !mangled.equals(page)) {
+                assertThatThrownBy(() -> verifier.verify(input), "round %d", round)
                         .isInstanceOf(InvalidProof.class);
             }
         }
@@ -315,35 +268,14 @@ class ForgeryTest {
         return TextNode.valueOf(Base64.getEncoder().encodeToString(bytes));
     }
 
-    /** A read of g2 alone. Groups seal the same stamps, unless one is late. */
-    private static ObjectNode countWithTwoHeaders() {
-        return IntStream.range(0, 40)
-                .mapToObj(ForgeryTest::countAfterALateSeal)
-                .filter(count -> count.get("heights").has("g2")
-                        && count.at("/proof/groups/0/headers").size() == 2)
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private static ObjectNode countAfterALateSeal(int round) {
-        Machine late = SHOP.cluster.awaitLeader(2);
-        late.pause();
-        String item = "{\"name\": \"late-" + round + "\", \"count\": 1}";
-        SHOP.cluster.submit(0, Request.update("stock", "put", item.getBytes(UTF_8), null), _ -> {});
-        SHOP.cluster.timeline().runFor(30_000);
-        late.resume();
-        SHOP.cluster.timeline().runFor(1_000L * (round % 10));
-        return SHOP.prove(0, "stock", "count", "\"absent-" + round + "\"");
-    }
-
-    private static byte[] flipped(byte[] bytes, int at) {
+    static byte[] flipped(byte[] bytes, int at) {
         byte[] changed = bytes.clone();
         changed[at] ^= (byte) (1 << at % 8);
         return changed;
     }
 
-    private void assertLieFails(String why) {
-        assertThatThrownBy(() -> VERIFIER.verify(SHOP.signedByALiar(answer)))
+    void assertLieFails(String why) {
+        assertThatThrownBy(() -> verifier.verify(shop.signedByALiar(answer)))
                 .isInstanceOf(InvalidProof.class)
                 .hasMessageContaining(why);
     }

@@ -6,19 +6,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.cluster.Changes;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Version;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** In both formats, since whoever has old keys may choose either. */
+@ParameterizedClass
+@ValueSource(ints = {Version.FIRST, Version.THIRD})
 class RetiredKeysTest {
-    private static final Shop SHOP = new Shop(3, 1);
+    private final Shop shop;
+    private final ObjectNode answer;
+    private final long frame;
 
-    /** A node of g1 answers, from the rows of g0. */
-    private final ObjectNode answer = SHOP.prove(3, "front", "time", "{}");
-
-    private final long frame = answer.get("frame").asLong();
+    RetiredKeysTest(int version) {
+        shop = new Shop(3, 1, version);
+        // A node of g1 answers, from the rows of g0.
+        answer = shop.prove(3, "front", "time", "{}");
+        frame = answer.get("frame").asLong();
+    }
 
     @Test
     void aKeyCertifiesNothingAfterItsEnd() throws InvalidProof {
@@ -35,11 +45,11 @@ class RetiredKeysTest {
     }
 
     private Verified verify(int retired, long end) throws InvalidProof {
-        var ends = Map.of(HexFormat.of().formatHex(SHOP.publicKey(retired)), end);
+        var ends = Map.of(HexFormat.of().formatHex(shop.publicKey(retired)), end);
         var keys = new PublicKeys(
-                SHOP.cluster.topology(),
+                shop.cluster.topology(),
                 IntStream.range(0, 9)
-                        .mapToObj(node -> List.of(SHOP.publicKey(node)))
+                        .mapToObj(node -> List.of(shop.publicKey(node)))
                         .toList(),
                 new Changes("", List.of(), List.of(), ends, null));
         return new Verifier(keys, Limits.DEFAULTS, List.of(Shop.FIRST)).verify(Shop.bytes(answer));

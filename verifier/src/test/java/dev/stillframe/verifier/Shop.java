@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.reads.proof.Signer;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
@@ -102,7 +103,12 @@ final class Shop {
     final SimulatedCluster cluster;
 
     Shop(long seed, int spread) {
-        cluster = SimulatedCluster.start(new Topology(3, 3), Limits.DEFAULTS, seed);
+        this(seed, spread, Version.newest());
+    }
+
+    Shop(long seed, int spread, int version) {
+        cluster = SimulatedCluster.start(
+                new Topology(0, version, 3, 3, 3, new Topology(3, 3).seats()), Limits.DEFAULTS, seed);
         cluster.deploy(FIRST, spread);
         put("ink", 41);
         put("nib", 42);

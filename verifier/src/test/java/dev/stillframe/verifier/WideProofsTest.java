@@ -9,6 +9,8 @@ import dev.stillframe.core.runtime.call.Response;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WideProofsTest {
     /** Every job of a worker takes as long as a wide proof's rows do. */
@@ -27,5 +29,30 @@ class WideProofsTest {
                 .filteredOn(Failure.class::isInstance)
                 .isNotEmpty()
                 .allMatch(response -> ((Failure) response).code() == Code.OVERLOADED);
+    }
+
+    /** Each node admits its share, and every replica of the group has to work on them all. */
+    @ParameterizedTest
+    @CsvSource({"wide, 3000", "wide, 1", "heavy, 2"})
+    void soAreThoseThatTheSignersHaveNoTimeFor(String method, String argument) throws InvalidProof {
+        Shop shop = new Shop(1, 1);
+        shop.update("stock-0", "blob", "1");
+        shop.update("stock-0", "blob", "2");
+        shop.cluster.machines().forEach(machine -> machine.processor().slowJobsBy(30_000));
+        List<Response> responses = new ArrayList<>();
+        for (int i = 0; i < 90; i++) {
+            shop.cluster.submit(i % 9, Shop.request("front", method, argument), responses::add);
+        }
+        shop.cluster.await("every response", () -> responses.size() == 90);
+
+        assertThat(responses).anyMatch(Answer.class::isInstance);
+        assertThat(responses)
+                .filteredOn(Failure.class::isInstance)
+                .isNotEmpty()
+                .allMatch(response -> ((Failure) response).code() == Code.OVERLOADED);
+        shop.cluster.timeline().runFor(2_000_000);
+        assertThat(shop.cluster.machines())
+                .allMatch(machine -> machine.replica().memory().heldBytes() == 0);
+        shop.verifier(Shop.FIRST).verify(Shop.bytes(shop.prove(0, "front", method, argument)));
     }
 }

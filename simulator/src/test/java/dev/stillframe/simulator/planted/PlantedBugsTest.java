@@ -261,8 +261,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "The notary works out a state on its worker",
                     "reads/proof/Notary.java",
-                    "attest(attest, headers, state)",
-                    "attest(attest, headers, block.state())"),
+                    "() -> extract(request.attest(), height, state, mostKept)",
+                    "() -> extract(request.attest(), height, ledger.atHeight(height).state(), mostKept)"),
             new PlantedBug(
                     "Time: any one wall clock pulls it ahead",
                     "replica/ClockPoll.java",

@@ -66,6 +66,8 @@ public final class Memory {
         PROOFS,
         /** The answer to another node's long scan. */
         ROWS_SERVED,
+        /** What a replica has been asked to sign for a proof. */
+        ATTESTATIONS,
         /** What is logged and overwritten while a checkpoint is being saved. */
         CHECKPOINT,
         /** What is overwritten while a backup is being copied. */

@@ -7,16 +7,67 @@ import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 import java.util.List;
 
-/** Asks a replica to sign the height that seals a frame, and for an {@link Excerpt} of these ranges if there are any. */
-public record Attest(long id, long frame, List<Range> ranges) implements LinkMessage {
+/**
+ * Asks a replica to sign what a proof shows of its group at a frame.
+ *
+ * @param format the proof's. Format 1 is sent as release 0.2.0 sends it, and format 2 after an empty list of its ranges
+ * @param withRows whether the replica is to send what is {@link Shown} as well
+ * @param leftMicros until the proof's deadline
+ */
+public record Attest(long id, long frame, List<Range> ranges, int format, boolean withRows, int leftMicros)
+        implements LinkMessage {
     /** How many ranges a node asks for at once, or works on. That is two of the widest proofs, and a fraction of a second. */
     static final int MOST_RANGES_UNDER_WAY = 20_480;
 
     /** Up to this many add little to the wait, and wider requests must not keep them out. */
     static final int NARROW_RANGES = 80;
 
+    private static final int MOST_LEFT_MICROS = 1_000_000_000;
+    private static final int RANGE_OVERHEAD_BYTES = 8;
+    private static final int USUAL_RANGE_BYTES = 256;
+
     public static Attest read(Decoder in) {
-        return new Attest(in.i64(), in.i64(), in.list(Range::read));
+        long id = in.i64();
+        long frame = in.i64();
+        List<Range> ranges = in.list(Range::read);
+        return in.remaining() == 0
+                ? new Attest(id, frame, ranges, Excerpt.FORMAT, !ranges.isEmpty(), MOST_LEFT_MICROS)
+                : new Attest(
+                        id,
+                        frame,
+                        in.list(Attest::readRange),
+                        Extract.FORMAT,
+                        in.bool(),
+                        in.below(MOST_LEFT_MICROS + 1));
+    }
+
+    static Attest of(long id, long frame, List<Range> ranges, int format) {
+        return new Attest(id, frame, ranges, format, true, MOST_LEFT_MICROS);
+    }
+
+    Attest within(long micros) {
+        return new Attest(id, frame, ranges, format, withRows, Math.clamp(micros, 0, MOST_LEFT_MICROS));
+    }
+
+    /** In format 1 a replica signs only a header, for which it needs no ranges. */
+    Attest signatureOnly() {
+        return new Attest(id, frame, format == Excerpt.FORMAT ? List.of() : ranges, format, false, leftMicros);
+    }
+
+    /** The most that it takes on a link. */
+    long bytes() {
+        return bytesOf(ranges);
+    }
+
+    /** As how many ranges these count. Long keys count as several, since each signer is sent them. */
+    static int widthOf(List<Range> ranges) {
+        return (int) Math.max(ranges.size(), bytesOf(ranges) / USUAL_RANGE_BYTES);
+    }
+
+    private static long bytesOf(List<Range> ranges) {
+        return ranges.stream()
+                .mapToLong(range -> range.from().length + range.to().length + RANGE_OVERHEAD_BYTES)
+                .sum();
     }
 
     @Override
@@ -26,6 +77,22 @@ public record Attest(long id, long frame, List<Range> ranges) implements LinkMes
 
     @Override
     public void write(Encoder out) {
-        out.i64(id).i64(frame).list(ranges, Range::write);
+        out.i64(id).i64(frame);
+        if (format == Excerpt.FORMAT) {
+            out.list(ranges, Range::write);
+        } else {
+            out.varint(0).list(ranges, Attest::writeRange).bool(withRows).varint(leftMicros);
+        }
+    }
+
+    /** Most ranges are one key, whose end repeats their start. */
+    private static void writeRange(Range range, Encoder out) {
+        KeyDelta.write(range.from(), range.to(), out.bytes(range.from()));
+        out.varint(range.limit()).bool(range.backward());
+    }
+
+    private static Range readRange(Decoder in) {
+        byte[] from = in.bytes();
+        return new Range(from, KeyDelta.read(from, in), in.below(Integer.MAX_VALUE), in.bool());
     }
 }

@@ -11,21 +11,26 @@ import org.jspecify.annotations.Nullable;
  * The answer to an {@link Attest}.
  *
  * @param digest what the signature is of
- * @param tooLarge whether the excerpt was left out because no proof could hold it
  */
 public record Attested(
-        long id, byte[] digest, byte[] signature, @Nullable Excerpt excerpt, boolean tooLarge) implements LinkMessage {
+        long id, byte[] digest, byte[] signature, @Nullable Shown shown, Hindrance hindrance) implements LinkMessage {
+    /** Why a replica has not done as it was asked. Those after {@code TOO_LARGE} are sent from cluster version 3 on. */
+    public enum Hindrance {
+        NONE,
+        /** No proof could hold the rows. */
+        TOO_LARGE,
+        /** The frame has left the replica's window. */
+        TOO_OLD,
+        /** It has no room or no time. */
+        BUSY
+    }
+
     public static Attested read(Decoder in) {
-        return new Attested(in.i64(), in.raw(Sha256.BYTES), in.bytes(), in.bool() ? Excerpt.read(in) : null, in.bool());
+        return new Attested(in.i64(), in.raw(Sha256.BYTES), in.bytes(), readShown(in), in.oneOf(Hindrance.values()));
     }
 
-    /** Says that the frame has left this replica's window. It is sent from cluster version 3 on. */
-    static Attested tooOld(long id) {
-        return new Attested(id, new byte[Sha256.BYTES], new byte[0], null, false);
-    }
-
-    boolean isTooOld() {
-        return signature.length == 0;
+    static Attested hindered(long id, Hindrance hindrance) {
+        return new Attested(id, new byte[Sha256.BYTES], new byte[0], null, hindrance);
     }
 
     @Override
@@ -35,10 +40,18 @@ public record Attested(
 
     @Override
     public void write(Encoder out) {
-        out.i64(id).raw(digest).bytes(signature).bool(excerpt != null);
-        if (excerpt != null) {
-            excerpt.write(out);
+        out.i64(id).raw(digest).bytes(signature).varint(shown == null ? 0 : shown.format());
+        if (shown != null) {
+            shown.write(out);
         }
-        out.bool(tooLarge);
+        out.varint(hindrance.ordinal());
+    }
+
+    private static @Nullable Shown readShown(Decoder in) {
+        return switch (in.below(Extract.FORMAT + 1)) {
+            case Excerpt.FORMAT -> Excerpt.read(in);
+            case Extract.FORMAT -> Extract.read(in);
+            default -> null;
+        };
     }
 }

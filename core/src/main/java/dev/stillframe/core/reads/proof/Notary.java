@@ -1,41 +1,54 @@
 package dev.stillframe.core.reads.proof;
 
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Ledger;
-import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Snapshot;
-import dev.stillframe.core.group.state.Witness;
+import dev.stillframe.core.reads.proof.Attested.Hindrance;
+import dev.stillframe.core.reads.proof.ExtractWriter.Written;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
-/** Attests this replica's certified heights and rows. If it cannot, the asker goes elsewhere, or to a later frame. */
+/**
+ * Attests this replica's certified heights and rows. If it cannot, the asker goes elsewhere, or to a later frame. It gives
+ * the worker one request at a time, so that those that wait pin no state, and can still be refused.
+ */
 final class Notary {
     private static final int MOST_TAKEN = 256;
     private static final long LONGEST_WAIT_MICROS = 100_000;
+    private static final int RANGE_HEAP_BYTES = 96;
+
+    /** Larger extracts are measured first, and written once there is room for them. */
+    private static final int SMALL_EXTRACT_BYTES = 256 << 10;
 
     /** Tells a request that is new from one that its sender has repeated. */
     private record Key(int from, long id, boolean rows) {}
 
-    /** A request for a frame that this replica may seal in a moment. */
-    private record Waiting(Key key, Attest attest, long untilMicros) {}
+    private record Taken(Key key, Attest attest, long atMicros, int width, long heapBytes) {}
+
+    /** @param unkeptBytes the size of rows that were wanted, if they were too many to keep at this try */
+    private record Done(Attested attested, int unkeptBytes) {}
 
     private final Node node;
     private final Ledger ledger;
     private final Signer signer;
     private final BooleanSupplier serving;
+    private final Map<Key, Taken> taken = new HashMap<>();
 
-    /** With the number of each one's ranges. */
-    private final Map<Key, Integer> taken = new HashMap<>();
+    /** For the worker, or for a frame that this replica may seal in a moment. */
+    private final List<Taken> waiting = new ArrayList<>();
 
-    private final List<Waiting> waiting = new ArrayList<>();
+    private boolean working;
+    private long heldBytes;
 
     Notary(Node node, Ledger ledger, Signer signer, BooleanSupplier serving) {
         this.node = node;
@@ -45,38 +58,63 @@ final class Notary {
     }
 
     void receive(int from, Attest attest) {
-        int ranges = attest.ranges().size();
-        Key key = new Key(from, attest.id(), ranges > 0);
-        if (ranges > Attest.NARROW_RANGES && !taken.containsKey(key) && isBusy()) {
-            // Its proof would be over before its turn. The asker seeks the rows elsewhere.
-            receive(from, new Attest(attest.id(), attest.frame(), List.of()));
-        } else if (taken.size() < MOST_TAKEN && taken.putIfAbsent(key, ranges) == null) {
-            waiting.add(new Waiting(key, attest, node.now() + LONGEST_WAIT_MICROS));
+        Key key = new Key(from, attest.id(), attest.withRows());
+        if (taken.containsKey(key)) {
+            return;
         }
+        int width = Attest.widthOf(attest.ranges());
+        long heapBytes =
+                attest.bytes() + (long) RANGE_HEAP_BYTES * attest.ranges().size();
+        if (taken.size() >= MOST_TAKEN || (width > Attest.NARROW_RANGES && isBusy()) || !reserve(heapBytes)) {
+            refuse(key, attest);
+            return;
+        }
+        Taken request = new Taken(key, attest, node.now(), width, heapBytes);
+        taken.put(key, request);
+        waiting.add(request);
     }
 
+    /** Whether a wide proof would be over before its turn. */
     private boolean isBusy() {
-        return taken.values().stream().mapToInt(ranges -> ranges).sum() > Attest.MOST_RANGES_UNDER_WAY;
+        return taken.values().stream().mapToInt(Taken::width).sum() > Attest.MOST_RANGES_UNDER_WAY;
     }
 
     void turn() {
-        waiting.removeIf(request -> {
-            boolean due =
-                    ledger.hasSealed(request.attest().frame()) || node.timers().isDue(request.untilMicros());
-            if (due) {
-                serve(request.key(), request.attest());
+        for (Iterator<Taken> each = waiting.iterator(); each.hasNext(); ) {
+            Taken request = each.next();
+            Attest attest = request.attest();
+            if (!ledger.hasSealed(attest.frame())) {
+                if (node.timers().isDue(request.atMicros() + LONGEST_WAIT_MICROS)) {
+                    each.remove();
+                    forget(request);
+                }
+            } else if (!working) {
+                each.remove();
+                serve(request);
+            } else if (attest.format() == Extract.FORMAT
+                    && node.timers().isDue(request.atMicros() + attest.leftMicros() / 2)) {
+                // A queue as long as the deadline would have the worker serve only proofs that have ended.
+                each.remove();
+                forget(request);
+                sayBusy(request.key());
             }
-            return due;
-        });
+        }
     }
 
-    private void serve(Key key, Attest attest) {
+    private void serve(Taken request) {
+        Attest attest = request.attest();
         AppliedBlock block = serving.getAsBoolean() ? ledger.atFrame(attest.frame()) : null;
         if (block == null) {
-            taken.remove(key);
+            forget(request);
             if (attest.frame() < ledger.oldest().stamp() && node.topology().version() >= Version.THIRD) {
-                node.send(key.from(), Attested.tooOld(attest.id()));
+                node.send(request.key().from(), Attested.hindered(attest.id(), Hindrance.TOO_OLD));
             }
+            return;
+        }
+        working = true;
+        Snapshot state = block.state();
+        if (attest.format() == Extract.FORMAT) {
+            extract(request, block.height(), state, 0);
             return;
         }
         // The frame is sealed, so a height stamped before it has a certified successor.
@@ -86,35 +124,87 @@ final class Notary {
                         block.header(),
                         Objects.requireNonNull(ledger.atHeight(block.height() + 1))
                                 .header());
-        Snapshot state = block.state();
-        node.host().proofWorker().submit(() -> attest(attest, headers, state), attested -> {
-            taken.remove(key);
-            node.send(key.from(), attested);
+        node.host().proofWorker().submit(() -> excerpt(attest, headers, state), attested -> end(request, attested));
+    }
+
+    /** {@code knownBytes} is the size of the rows once they have been measured, and room for them is reserved. */
+    private void extract(Taken request, long height, Snapshot state, int knownBytes) {
+        int mostKept = Math.max(knownBytes, SMALL_EXTRACT_BYTES);
+        node.host().proofWorker().submit(() -> extract(request.attest(), height, state, mostKept), done -> {
+            if (knownBytes > 0) {
+                hold(-HeapBytes.of(knownBytes));
+            }
+            if (done.unkeptBytes() == 0) {
+                end(request, done.attested());
+            } else if (reserve(HeapBytes.of(done.unkeptBytes()))) {
+                extract(request, height, state, done.unkeptBytes());
+            } else {
+                node.send(request.key().from(), done.attested());
+                end(request, Attested.hindered(request.attest().id(), Hindrance.BUSY));
+            }
         });
     }
 
-    private Attested attest(Attest attest, List<Header> headers, Snapshot state) {
-        boolean asked = !attest.ranges().isEmpty();
-        byte[] rows = asked ? witness(attest.ranges(), state) : null;
-        return new Attested(
-                attest.id(),
-                headers.getLast().digest(),
-                signer.certify(headers.getLast()),
-                rows == null ? null : new Excerpt(headers, rows),
-                asked && rows == null);
+    private void end(Taken request, Attested attested) {
+        working = false;
+        forget(request);
+        node.send(request.key().from(), attested);
+        node.timers().wakeIn(0);
     }
 
-    /** Null if it would be too large. */
-    private static byte @Nullable [] witness(List<Range> ranges, Snapshot state) {
-        Witness witness = new Witness(state);
-        long left = Proof.MOST_BYTES;
-        for (Range range : ranges) {
-            left -= Range.bytesOf(range.scan(witness, left));
-            if (left < 0) {
-                return null;
-            }
+    private void refuse(Key key, Attest attest) {
+        if (attest.format() == Extract.FORMAT) {
+            sayBusy(key);
+        } else if (attest.withRows()) {
+            // A header's signature is little work, and the asker seeks the rows elsewhere.
+            receive(key.from(), attest.signatureOnly());
         }
-        byte[] rows = witness.toBytes();
-        return rows.length > Proof.MOST_BYTES ? null : rows;
+    }
+
+    /** It says nothing while it is at work on the same proof. */
+    private void sayBusy(Key key) {
+        if (!taken.containsKey(new Key(key.from(), key.id(), !key.rows()))) {
+            node.send(key.from(), Attested.hindered(key.id(), Hindrance.BUSY));
+        }
+    }
+
+    private void forget(Taken request) {
+        taken.remove(request.key());
+        hold(-request.heapBytes());
+    }
+
+    private boolean reserve(long bytes) {
+        boolean hasRoom = node.memory().mayGrow(0, bytes);
+        hold(hasRoom ? bytes : 0);
+        return hasRoom;
+    }
+
+    private void hold(long moreBytes) {
+        heldBytes += moreBytes;
+        node.memory().holds(Memory.Holder.ATTESTATIONS, heldBytes);
+    }
+
+    private Done extract(Attest attest, long height, Snapshot state, int mostKept) {
+        Written written = ExtractWriter.write(state, attest.ranges(), mostKept);
+        if (written == null) {
+            return new Done(Attested.hindered(attest.id(), Hindrance.TOO_LARGE), 0);
+        }
+        byte[] digest = Extract.digest(attest.frame(), height, written.hash());
+        byte[] rows = attest.withRows() ? written.rows() : null;
+        Extract extract = rows == null ? null : new Extract(height, rows);
+        return new Done(
+                new Attested(attest.id(), digest, signer.certify(Extract.FORMAT, digest), extract, Hindrance.NONE),
+                attest.withRows() && rows == null ? written.size() : 0);
+    }
+
+    private Attested excerpt(Attest attest, List<Header> headers, Snapshot state) {
+        Excerpt excerpt = attest.withRows() ? Excerpt.of(headers, state, attest.ranges()) : null;
+        byte[] digest = headers.getLast().digest();
+        return new Attested(
+                attest.id(),
+                digest,
+                signer.certify(Excerpt.FORMAT, digest),
+                excerpt,
+                attest.withRows() && excerpt == null ? Hindrance.TOO_LARGE : Hindrance.NONE);
     }
 }

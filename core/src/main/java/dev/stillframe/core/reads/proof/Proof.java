@@ -11,13 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that it takes to run a read again, and to trust the rows that it runs on.
  *
+ * @param format that of all that the groups have {@link Shown}
  * @param cluster names one history of a cluster, so that evidence from before and after a restore cannot be mixed
  * @param node the node that ran the read. Its group decides the shard of a call with a null key
  * @param groups one for each of the answer's heights
  */
-public record Proof(byte[] cluster, int node, Call call, List<Evidence> groups) {
-    public static final int FORMAT = 1;
-
+public record Proof(int format, byte[] cluster, int node, Call call, List<Evidence> groups) {
     /** The most that the rows of one proof may take, before base64. */
     public static final int MOST_BYTES = 8 << 20;
 
@@ -31,7 +30,8 @@ public record Proof(byte[] cluster, int node, Call call, List<Evidence> groups) 
     /** Whether the node's signature covers the answer's trace. A verifier of cluster version 2 would refuse that. */
     public boolean coversTrace() {
         return groups.stream()
-                .anyMatch(group -> group.excerpt().headers().getFirst().regime().version() >= Version.THIRD);
+                .anyMatch(group -> !(group.shown() instanceof Excerpt excerpt)
+                        || excerpt.headers().getFirst().regime().version() >= Version.THIRD);
     }
 
     /** The statement of an answer with no trace. */
@@ -46,7 +46,7 @@ public record Proof(byte[] cluster, int node, Call call, List<Evidence> groups) 
      * @param trace the {@link TraceDigest} of the answer's trace, if it has one
      */
     public byte[] statement(long frame, String token, byte @Nullable [] trace) {
-        Encoder out = new Encoder().string("stillframe answer").varint(FORMAT);
+        Encoder out = new Encoder().string("stillframe answer").varint(format);
         out.bytes(cluster).varint(node).i64(frame).string(token);
         out.string(call.service).string(call.method).string(call.argument).string(call.caller);
         out.list(groups, Evidence::write);
@@ -59,7 +59,7 @@ public record Proof(byte[] cluster, int node, Call call, List<Evidence> groups) 
     /** The {@code proof} of an answer. {@code signature} is the node's, of the {@link #statement}. */
     public byte[] toJson(Topology topology, byte[] signature) {
         return Json.object(out -> {
-            out.writeNumberField("format", FORMAT);
+            out.writeNumberField("format", format);
             out.writeObjectFieldStart("call");
             out.writeStringField("service", call.service);
             out.writeStringField("method", call.method);

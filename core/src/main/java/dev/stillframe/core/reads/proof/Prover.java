@@ -3,12 +3,14 @@ package dev.stillframe.core.reads.proof;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.reads.chain.Reading;
 import dev.stillframe.core.reads.chain.Terms;
+import dev.stillframe.core.reads.proof.Attested.Hindrance;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -45,7 +47,8 @@ final class Prover {
         final Proof.Call call;
         final Terms terms;
         final Answer answer;
-        final int ranges;
+        final int format;
+        final int width;
         final byte @Nullable [] trace;
         final Consumer<Response> done;
         final @Nullable Runnable runAgain;
@@ -55,11 +58,15 @@ final class Prover {
         long retryAt;
         long bytes;
 
-        Proving(Proof.Call call, Proven read, Consumer<Response> done) {
+        /** What its requests take on their way to the replicas. */
+        long askingBytes;
+
+        Proving(int format, Proof.Call call, Proven read, int width, Consumer<Response> done) {
+            this.format = format;
             this.call = call;
             this.terms = read.terms();
             this.answer = read.answer();
-            this.ranges = read.readings().size();
+            this.width = width;
             this.trace = read.trace();
             this.runAgain = read.runAgain();
             this.done = done;
@@ -90,29 +97,37 @@ final class Prover {
     }
 
     void prove(Proven read, Consumer<Response> done) throws Refusal {
-        while (open.size() >= MOST_OPEN || heldBytes() > mostHeldBytes() || !hasTimeFor(read)) {
+        int width = Attest.widthOf(read.readings().stream().map(Reading::range).toList());
+        while (open.size() >= MOST_OPEN || heldBytes() > mostHeldBytes() || !hasTimeFor(width)) {
             end(stuckElsewhere(read.heights()).orElseThrow(() -> new Refusal(overloaded())), overloaded());
         }
-        Proving proving = new Proving(callOf(read.request()), read, done);
+        int format = node.topology().version() >= Version.THIRD ? Extract.FORMAT : Excerpt.FORMAT;
+        Proving proving = new Proving(format, callOf(read.request()), read, width, done);
         long id = nextId++;
         rangesOf(read).forEach((group, ranges) -> {
-            Attest attest = new Attest(id, read.terms().frame(), ranges);
-            proving.missing.put(group, new Canvass(node, group, sources[group], attest));
+            Attest attest = Attest.of(id, read.terms().frame(), ranges, format);
+            proving.missing.put(group, new Canvass(node, group, sources[group], attest, proving.terms.deadlineAt()));
+            proving.askingBytes +=
+                    attest.bytes() * (format == Extract.FORMAT ? node.topology().replicas() : 1);
         });
+        if (!node.memory().mayGrow(0, proving.askingBytes)) {
+            throw new Refusal(overloaded());
+        }
         proving.missing.values().forEach(Canvass::ask);
         open.put(id, proving);
         proving.retryAt = nextRetry(proving);
         recount();
     }
 
-    private boolean hasTimeFor(Proven read) {
-        int ranges = read.readings().size();
-        return ranges <= Attest.NARROW_RANGES || wideRanges() + ranges <= Attest.MOST_RANGES_UNDER_WAY;
+    private boolean hasTimeFor(int width) {
+        return width <= Attest.NARROW_RANGES
+                || wideRanges() == 0
+                || wideRanges() + width <= Attest.MOST_RANGES_UNDER_WAY;
     }
 
     private int wideRanges() {
         return open.values().stream()
-                .mapToInt(proving -> proving.ranges > Attest.NARROW_RANGES ? proving.ranges : 0)
+                .mapToInt(proving -> proving.width > Attest.NARROW_RANGES ? proving.width : 0)
                 .sum();
     }
 
@@ -120,7 +135,7 @@ final class Prover {
     private long nextRetry(Proving proving) {
         return node.now()
                 + proving.patienceMicros
-                + (proving.ranges > Attest.NARROW_RANGES ? MICROS_PER_RANGE * wideRanges() : 0);
+                + (proving.width > Attest.NARROW_RANGES ? MICROS_PER_RANGE * wideRanges() : 0);
     }
 
     /** The oldest proof that waits for a silent group outside these, which must not take others' room. */
@@ -145,7 +160,7 @@ final class Prover {
         recount();
         sources[group] = bytes > 0 ? node.topology().replicaOf(from) : sources[group];
         Evidence evidence = canvass.evidence();
-        if (attested.tooLarge() || proving.bytes > Proof.MOST_BYTES) {
+        if (attested.hindrance() == Hindrance.TOO_LARGE || proving.bytes > Proof.MOST_BYTES) {
             end(attested.id(), tooLarge("hold more than " + Proof.MOST_BYTES + " bytes of rows"));
         } else if (bytes > 0
                 && (heldBytes() > mostHeldBytes() + Proof.MOST_BYTES
@@ -158,6 +173,8 @@ final class Prover {
             if (proving.missing.isEmpty()) {
                 sign(attested.id(), proving);
             }
+        } else if (canvass.isRefused()) {
+            end(attested.id(), signersBusy());
         }
     }
 
@@ -195,7 +212,8 @@ final class Prover {
                 .proofWorker()
                 .submit(
                         () -> {
-                            Proof proof = new Proof(signer.cluster(), node.self(), proving.call, proving.found);
+                            Proof proof = new Proof(
+                                    proving.format, signer.cluster(), node.self(), proving.call, proving.found);
                             byte[] signature = signer.sign(proof.statement(frame, token, proving.trace));
                             return withProof(proving.answer, proof.toJson(node.topology(), signature));
                         },
@@ -217,7 +235,9 @@ final class Prover {
     }
 
     private void recount() {
-        node.memory().holds(Memory.Holder.PROOFS, heldBytes());
+        long askingBytes =
+                open.values().stream().mapToLong(proving -> proving.askingBytes).sum();
+        node.memory().holds(Memory.Holder.PROOFS, heldBytes() + askingBytes);
     }
 
     private long heldBytes() {
@@ -258,6 +278,9 @@ final class Prover {
     }
 
     private static Failure lateness(Proving proving) {
+        if (proving.missing.values().stream().anyMatch(Canvass::isHeldUp)) {
+            return signersBusy();
+        }
         return proving.missing.isEmpty()
                 ? new Failure(Code.DEADLINE, "the proof was not signed by the deadline")
                 : new Failure(
@@ -268,6 +291,10 @@ final class Prover {
 
     private static Failure tooLarge(String how) {
         return new Failure(Code.OVER_BUDGET, "the proof would " + how + ": read less at a time, or ask for no proof");
+    }
+
+    private static Failure signersBusy() {
+        return new Failure(Code.OVERLOADED, "the replicas that must sign have too many proofs under way");
     }
 
     private static Failure overloaded() {

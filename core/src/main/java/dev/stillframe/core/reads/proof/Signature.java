@@ -2,13 +2,13 @@ package dev.stillframe.core.reads.proof;
 
 import dev.stillframe.core.base.wire.Encoder;
 
-/** One replica's Ed25519 signature of a height's digest. */
+/** One replica's Ed25519 signature of a {@link Shown#digest}. */
 public record Signature(int node, byte[] bytes) {
     /** What a replica signs. Two groups with equal histories have equal digests, so it names the group. */
-    public static byte[] statement(byte[] cluster, int group, byte[] digest) {
+    public static byte[] statement(int format, byte[] cluster, int group, byte[] digest) {
         return new Encoder(96)
                 .string("stillframe height")
-                .varint(Proof.FORMAT)
+                .varint(format)
                 .bytes(cluster)
                 .varint(group)
                 .raw(digest)

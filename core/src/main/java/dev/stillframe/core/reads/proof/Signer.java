@@ -3,7 +3,7 @@ package dev.stillframe.core.reads.proof;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
-import dev.stillframe.core.group.ledger.Header;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.spec.EdECPrivateKeySpec;
@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Signer {
     private static final int CLUSTER_BYTES = 12;
-    private static final int KEPT_HEIGHTS = 64;
+    private static final int KEPT_SIGNATURES = 64;
 
     private final Settings settings;
-    private final LinkedHashMap<Long, byte[]> byHeight = new LinkedHashMap<>();
+    private final LinkedHashMap<ByteBuffer, byte[]> recent = new LinkedHashMap<>();
     private java.security.@Nullable Signature ed25519;
 
     public Signer(Settings settings) {
@@ -34,12 +34,12 @@ public final class Signer {
         return Arrays.copyOf(Sha256.of(secret.toBytes()), CLUSTER_BYTES);
     }
 
-    /** Signs a height that this replica has certified, and whose digest therefore never changes. */
-    byte[] certify(Header header) {
-        byte[] signature = byHeight.computeIfAbsent(
-                header.height(), _ -> sign(Signature.statement(cluster(), settings.group(), header.digest())));
-        if (byHeight.size() > KEPT_HEIGHTS) {
-            byHeight.pollFirstEntry();
+    /** Signs a {@link Shown#digest} that this replica has worked out from a height that it has certified. */
+    byte[] certify(int format, byte[] digest) {
+        byte[] statement = Signature.statement(format, cluster(), settings.group(), digest);
+        byte[] signature = recent.computeIfAbsent(ByteBuffer.wrap(statement), _ -> sign(statement));
+        if (recent.size() > KEPT_SIGNATURES) {
+            recent.pollFirstEntry();
         }
         return signature;
     }
