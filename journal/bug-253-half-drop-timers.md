@@ -17,7 +17,7 @@ mark away when it has finished. Until then `status` names the service, as it doe
 
 ## Test
 
-`HalfDroppedTest.soItDoesWithItsTimers`, seen to fail without the fix, and without the warning.
+`HalfDroppedTest.soItDoesWithItsTimers`, seen to fail without the fix. Its check of the warning in `status` was only seen to pass.
 
 ## Scripts
 

@@ -27,8 +27,7 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 
 | | What may happen |
 |--:|---|
-| 6 | A table that declares nothing is not checked if a helper reads it, or if the update that writes it has no shard key |
-| 10 | After a rollback, a record that is made in an old one's place is taken for it, and gets its hidden fields |
+| 6 | A table that declares nothing is not checked if it is passed around, read in an instance method, keyed through a second constructor, or written by an update with no shard key |
 | 11 | A group that a node of 0.2.0 leads ignores a deployment's fence |
 | 16 | A timer that 0.2.0 set is judged by whether the running version calls `cancel` |
 | 18 | A read's `cx.now()` may show a leap in another group's stamps, which no run could cause. With two groups of one replica, a new group's fast clock may stay ahead |
@@ -46,7 +45,6 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 116 | A lost resharding that cannot be repeated keeps its group apart, and only a backup leads back |
 | 130 | Elections under all-to-all messages over 256 shards were not tried again |
 | 134 | Old keys can forge frames from before their end. `replace` notes no end if another command changes the file meanwhile |
-| 171 | If 0.2.0 has deleted a removed service's last jar, any jar that has run may take its timers, even with another type |
 | 201 | A message's argument may take 64 MiB once decoded |
 | 204 | Heavy writes are mostly `overloaded` while a replica copies the state over a slow link |
 | 209 | A rollback, or a method that returns after a version without it, may compute another shard key. Retries are safe, but rows stay in their old shards |
@@ -55,8 +53,10 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 218 | A row with two spare releases holds them until another is awaited. Two large lone ones can unload each other |
 | 234 | If the deploying node dies before it takes an offer back, a version that never ran stays on record |
 | 237, 250 | Static initializers keep the old prices and the old `==`, alike on every node |
-| 240 | A record that is staged, its row deleted, and then put back in three updates loses its hidden fields |
-| 244 | A group that was added after the deployment forgets the old release by stamps alone |
+| 240 | A copy that is staged in the same row, or made from a read's answer, can zero a hidden field once the newer version is back |
+| 270 | The room for followers is borrowed, and calls that come later do not see that it is taken |
+| 274 | A rollback that 0.1.0 made is taken for a new jar, which gives its hidden fields up |
+| 280 | One row whose JSON takes over 5 s on a link between nodes still stops a follower |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl. Where all links are slow, large writes cost elections |
 | 277 | `timers` and `messages` commands miss a shard that moves away and back within one request |
 
@@ -68,10 +68,8 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 140 | Small stores, or returning replicas at the peak, stall under overload. One hot key did not. Beside a flood of large and wide arguments, small calls took 1.5 s and some failed (seen once, on a busy machine) |
 | 141 | Near a budget, one node refuses what another answers |
 | | A read that stays in one group, sent to a voter of it, can fail while the only reader is overloaded, since it is relayed (seen once) |
-| | A backup of 0.2.0 that 0.3.0 restored is blank to nodes of 0.2.0, and then stays stuck (seen once) |
 | | Each follower of a table has its own ration of retries, and only the replica that is asked keeps a followed table's longer past |
 | | If only groups that 0.2.0 added can vouch, `group remove` of one that is down may lose a removed service's rows |
-| | The sandbox differs from plain Java in small ways, each seen once: a replaced exception loses its cause, a `Matcher` misses changes to its `StringBuilder`, `%h` differs, and `DateTimeFormatter.parse` refuses "UTC" |
 
 The work toward 0.3.0 also admits that P11 is not met at 120 groups, that 7% of pages timed out in a twenty-fold surge, that the drill fails from cold on 8 cores,
 and that a lagging reader once cost half of all pages for 5 s.

@@ -19,6 +19,9 @@ public final class RolledBackFields {
     /** Those of the releases that other groups may have run since this one's last activation. Their rows can come here. */
     private static final int OFFERED = 1;
 
+    /** Whether the hidden ones may include any tag, since a rollback under cluster version 2 noted none. */
+    private static final int UNLISTED = 3; // The Offers have 2.
+
     private RolledBackFields() {}
 
     /** Notes a release that the group has agreed to. Its activation may never come. */
@@ -37,14 +40,23 @@ public final class RolledBackFields {
         IntStream before = IntStream.concat(tagsAt(state, hidden), tagsAt(state, offered));
         store(state, hidden, hasRun ? IntStream.concat(before, skipped(next, deployed)) : IntStream.empty());
         store(state, offered, IntStream.empty());
+        boolean unlisted = hasRun && areUnlisted(state, deployed.release());
+        state.put(keyOf(release, UNLISTED), new Encoder().bool(unlisted).toBytes());
     }
 
     public static boolean exist(Rows state, Release release) {
-        return state.get(keyOf(release, HIDDEN)) != null;
+        return state.get(keyOf(release, HIDDEN)) != null || areUnlisted(state, release);
     }
 
     public static boolean includeAny(Rows state, Release release, Set<Integer> tags) {
-        return tagsAt(state, keyOf(release, HIDDEN)).anyMatch(tags::contains);
+        return tagsAt(state, keyOf(release, HIDDEN)).anyMatch(tags::contains)
+                || (!tags.isEmpty() && areUnlisted(state, release));
+    }
+
+    /** Until the first deployment under cluster version 3, only the list of past releases tells. */
+    private static boolean areUnlisted(Rows state, Release running) {
+        byte[] row = state.get(keyOf(running, UNLISTED));
+        return row == null ? PastReleases.includes(state, running) : new Decoder(row).bool();
     }
 
     private static IntStream skipped(Placement reader, Placement writer) {
