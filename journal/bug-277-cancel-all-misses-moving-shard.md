@@ -13,7 +13,7 @@ Each group answers at its own moment, and nothing compared where the shards lay.
 
 ## Fix
 
-`MessageAdmin` notes each group's shards before and after it asks, and the command fails if they differ. `TriageJob` is `unavailable` if it has
+`ShardWatch` notes each group's shards before and after it asks, and the command fails if they differ. `TriageJob` is `unavailable` if it has
 passed over a message. A shard that moves away and back within one request is still missed.
 
 ## Test
@@ -26,4 +26,4 @@ passed over a message. A shard that moves away and back within one request is st
 
 ## Cost
 
-Two rounds of status for each page. A command beside a move or a deployment may have to be run again.
+A round of status for each page. A command beside a move or a deployment may have to be run again.

@@ -42,13 +42,14 @@ export async function call(sender: Sender, idempotencyKey: string | undefined, d
   // Whether an attempt may have run, or may still. Only the service's own verdict can undo that.
   let inDoubt = false;
   const stalledOn: Node[] = [];
+  let tried: Node | undefined;
   for (;;) {
     const began = performance.now();
     const waitMs = Math.max(1, Math.min(Math.floor(end - performance.now()), patienceMs));
     // A table's answer cannot end inside a block, so it may take however long the link needs.
     const mostMs = sender.patient ? Number.POSITIVE_INFINITY : end - performance.now();
-    const first = sender.nodes.pickAfter(stalledOn);
-    const { node, attempt } = await ask(sender, first, waitMs, mostMs, idempotencyKey === undefined);
+    tried = sender.nodes.pickAfter(tried, stalledOn);
+    const { node, attempt } = await ask(sender, tried, waitMs, mostMs, idempotencyKey === undefined);
     const stalled = performance.now() - began >= STALL_MS;
     judge(sender.nodes, node, attempt, stalled);
     if (stalled) {

@@ -59,11 +59,11 @@ export class Nodes {
   }
 
   /**
-   * For a call that these nodes, in this order, have kept for long and not answered. What holds up one reader may hold
+   * For a call that these nodes have kept for long and not answered. What holds up one reader may hold
    * up all, and the same goes for the others, so the two kinds take turns.
    */
-  pickAfter(stalled: readonly Node[]): Node {
-    const othersFirst = this.#readers.some((reader) => reader === stalled.at(-1));
+  pickAfter(last: Node | undefined, stalled: readonly Node[]): Node {
+    const othersFirst = stalled.length > 0 && this.#readers.some((reader) => reader === last);
     return (
       this.#next(othersFirst ? this.#others : this.#readers, stalled) ??
       this.#next(othersFirst ? this.#readers : this.#others, stalled) ??

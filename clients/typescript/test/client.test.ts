@@ -213,6 +213,27 @@ test("an update that a reader has kept goes to a voter, and not to the next read
   assert.equal(readers.flatMap((reader) => reader.seen).filter((seen) => seen.path?.includes("update")).length, 1);
 });
 
+test("and back to a reader if that voter is of no use", async (t) => {
+  let armed = false;
+  let updates = 0;
+  const voting: Step = (response) => (armed ? refuse("unavailable") : answer(1, "1"))(response);
+  const reading: Step = (response) => (armed && updates++ === 0 ? freeze : answer(1, "2"))(response);
+  const voter = await mockNode(t, [voting]);
+  const voters = [voter, await mockNode(t, [voting]), await mockNode(t, [voting])];
+  const readers = [await mockNode(t, [reading]), await mockNode(t, [reading])];
+  for (const node of [...voters, ...readers]) {
+    node.nodes.push(...voters.map(({ url }) => ({ url })), ...readers.map(({ url }) => ({ url, reader: true })));
+  }
+  const client = clientOf(voter);
+  for (let tries = 0; tries < 10_000 && readers.every((reader) => reader.seen.length === 0); tries++) {
+    await client.read("cell-0", "get");
+  }
+  armed = true;
+
+  assert.equal((await client.update("cell-0", "add", 1)).result, 2);
+  assert.equal(voters.flatMap((node) => node.seen).filter((seen) => seen.path?.includes("update")).length, 1);
+});
+
 test("a read that one node keeps is answered by another within its first attempt", async (t) => {
   const frozen = await mockNode(t, [freeze]);
   const well = await mockNode(t, [answer(1, "7")]);

@@ -40,6 +40,7 @@ final class Call {
     private final @Nullable String idempotencyKey;
     private final long deadlineNanos;
     private final List<Nodes.Node> stalledOn = new ArrayList<>();
+    private Nodes.@Nullable Node lastTried;
     private long patienceMs = FIRST_PATIENCE_MS;
     private long pauseMs = FIRST_PAUSE_MS;
     private boolean patient;
@@ -94,7 +95,8 @@ final class Call {
 
     /** Asks one node. A read that it keeps for unusually long goes to a second too, and the first answer stands. */
     private Ended attempt() {
-        Nodes.Node node = nodes.pickAfter(stalledOn);
+        Nodes.Node node = nodes.pickAfter(lastTried, stalledOn);
+        lastTried = node;
         Flight first = sender.send(node.address, Math.clamp(remainingMs(), 1, patienceMs));
         if (idempotencyKey != null) {
             return new Ended(node, await(first));

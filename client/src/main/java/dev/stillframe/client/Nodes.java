@@ -85,11 +85,11 @@ final class Nodes {
     }
 
     /**
-     * For a call that these nodes, in this order, have kept for long and not answered. What holds up one reader may hold
+     * For a call that these nodes have kept for long and not answered. What holds up one reader may hold
      * up all, and the same goes for the others, so the two kinds take turns.
      */
-    synchronized Node pickAfter(List<Node> stalled) {
-        boolean othersFirst = !stalled.isEmpty() && readers.contains(stalled.getLast());
+    synchronized Node pickAfter(@Nullable Node last, List<Node> stalled) {
+        boolean othersFirst = !stalled.isEmpty() && readers.contains(last);
         Node node = next(othersFirst ? others : readers, stalled);
         node = node != null ? node : next(othersFirst ? readers : others, stalled);
         return node != null ? node : pick();

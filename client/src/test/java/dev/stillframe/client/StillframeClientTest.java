@@ -180,6 +180,30 @@ class StillframeClientTest {
     }
 
     @Test
+    void andBackToAReaderIfThatVoterIsOfNoUse() throws IOException, InterruptedException {
+        var armed = new AtomicBoolean();
+        var frozen = new AtomicBoolean();
+        MockNode.Step voting = exchange -> (armed.get() ? refuse("unavailable") : answer(1, "1")).run(exchange);
+        MockNode.Step reading =
+                exchange -> (armed.get() && !frozen.getAndSet(true) ? FREEZE : answer(1, "2")).run(exchange);
+        List<MockNode> all = List.of(node(voting), node(voting), node(voting), node(reading), node(reading));
+        String listed = all.stream()
+                .map(node -> "{\"url\":\"%s\",\"reader\":%s}".formatted(node.url(), all.indexOf(node) > 2))
+                .collect(Collectors.joining(",", "[", "]"));
+        all.forEach(node -> node.nodes = listed);
+        StillframeClient client = client(all.getFirst().url());
+        for (int tries = 0; tries < 1_000 && read(client) == 1; tries++) {
+            Thread.sleep(5);
+        }
+        armed.set(true);
+
+        assertThat(client.update("cell-0", "add", 1, Integer.class).result()).isEqualTo(2);
+        assertThat(all.subList(0, 3).stream().flatMap(voter -> voter.seen.stream()))
+                .filteredOn(seen -> seen.path().contains("update"))
+                .hasSize(1);
+    }
+
+    @Test
     void aReadThatOneNodeKeepsIsAnsweredByAnotherWithinItsFirstAttempt() throws IOException {
         MockNode frozen = node(FREEZE);
         MockNode well = node(answer(1, "7"));

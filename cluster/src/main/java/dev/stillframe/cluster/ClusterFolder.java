@@ -70,7 +70,9 @@ public record ClusterFolder(Path path, ClusterConfig config) {
     /** Refuses a copy from before a step of a rotation that any of these nodes has taken. */
     void requireLatestKeys(List<NodeStatus> nodes) {
         long step = anyNode().rotationStep();
-        if (nodes.stream().anyMatch(node -> node.rotationStep() > step)) {
+        boolean otherAuthority =
+                nodes.stream().allMatch(NodeStatus::isDown) && nodes.stream().anyMatch(NodeStatus::isUntrusted);
+        if (otherAuthority || nodes.stream().anyMatch(node -> node.rotationStep() > step)) {
             throw new ClusterException("the keys in " + anyNode().path() + " are out of date, since they have been"
                     + " rotated. Use the copy of the cluster's folder in which `stillframe rotate` last ran");
         }

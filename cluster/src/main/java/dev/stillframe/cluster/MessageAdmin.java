@@ -3,12 +3,8 @@ package dev.stillframe.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.base.cluster.Topology;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -41,13 +37,12 @@ public final class MessageAdmin {
 
     public static Answers ask(ClusterFolder folder, Triage triage) {
         try (var admin = new AdminClient(folder)) {
-            return ask(folder, admin, admin.readyForEveryGroup(), triage);
+            return ask(folder, admin, admin.readyForEveryGroup(), new ShardWatch(folder.config(), admin), triage);
         }
     }
 
-    static Answers ask(ClusterFolder folder, AdminClient admin, int node, Triage triage) {
+    static Answers ask(ClusterFolder folder, AdminClient admin, int node, ShardWatch watch, Triage triage) {
         String path = "/v1/admin/messages/" + triage.verb().name().toLowerCase(Locale.ROOT);
-        Map<Integer, Set<String>> before = shardsByGroup(folder, admin);
         List<Answers> each = folder.config().topology().groupNumbers().stream()
                 .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Integer group) -> {
                     try {
@@ -57,27 +52,11 @@ public final class MessageAdmin {
                     }
                 }))
                 .toList();
-        // Each group has answered at its own moment, so a shard that has moved may have been in none of them.
-        Stream<String> changed = shardsByGroup(folder, admin).entrySet().stream()
-                .filter(now ->
-                        !before.getOrDefault(now.getKey(), now.getValue()).equals(now.getValue()))
-                .map(now -> Topology.groupName(now.getKey()) + ": its shards changed meanwhile, so run this again");
+        Stream<String> changed = watch.changedGroups().stream()
+                .map(group -> Topology.groupName(group) + ": its shards changed meanwhile, so run this again");
         return new Answers(
                 each.stream().flatMap(one -> one.answers().stream()).toList(),
                 Stream.concat(each.stream().flatMap(one -> one.problems().stream()), changed)
                         .toList());
-    }
-
-    /** By the word of each group's replica that has come furthest. */
-    private static Map<Integer, Set<String>> shardsByGroup(ClusterFolder folder, AdminClient admin) {
-        Map<Integer, Set<String>> shards = new TreeMap<>();
-        admin.survey(folder.config().voters()).stream()
-                .filter(node -> node.height() > 0)
-                .sorted(Comparator.comparingLong(NodeStatus::height))
-                .forEach(node -> {
-                    int group = folder.config().topology().groupOf(node.member().node());
-                    shards.put(group, Set.copyOf(node.shardsOf(group)));
-                });
-        return shards;
     }
 }

@@ -45,11 +45,13 @@ public final class TimerAdmin implements AutoCloseable {
     /** All groups go on from where the densest has come to, so none misses a shard that has moved meanwhile. */
     private void inPages(Triage.Verb verb, TimerQuery query, BiPredicate<MessageAdmin.Answers, Timer.Place> goesOn) {
         int node = admin.readyForEveryGroup();
+        var watch = new ShardWatch(folder.config(), admin);
         for (Timer.Place start = query.start(); start.isBefore(Timer.Place.END); ) {
             MessageAdmin.Answers answers = MessageAdmin.ask(
                     folder,
                     admin,
                     node,
+                    watch,
                     new Triage(verb, query.startingAt(start).toText()));
             Timer.Place next = answers.answers().stream()
                     .filter(answer -> answer.has("next_id"))

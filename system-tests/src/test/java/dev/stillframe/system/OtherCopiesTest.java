@@ -58,13 +58,13 @@ class OtherCopiesTest {
     void aCopyFromBeforeARotationOrAReplacementHandsOutNoKeys() throws IOException {
         Path folder = dir.resolve("cluster");
         try (TestCluster cluster = TestCluster.start(TestCluster.plan(1, 3), folder)) {
-            Path unrotated = keysOf(folder, "unrotated");
+            Path unrotated = keysOf(folder, dir.resolve("unrotated"));
             run("rotate cluster-key", folder).output();
             assertThat(run("rotate cluster-key --wait-s 2", unrotated).complaint())
                     .contains("out of date");
             assertThat(run("reader add --wait-s 2", unrotated).complaint()).contains("out of date");
 
-            Path unreplaced = keysOf(folder, "unreplaced");
+            Path unreplaced = keysOf(folder, dir.resolve("unreplaced"));
             cluster.nodes.kill(1);
             assertThat(run("replace g0-r1 --host 127.0.0.1", unrotated).complaint())
                     .contains("out of date");
@@ -76,8 +76,8 @@ class OtherCopiesTest {
         }
     }
 
-    private Path keysOf(Path folder, String name) throws IOException {
-        Path copy = dir.resolve(name);
+    /** Copies a cluster's folder without its nodes' data. */
+    static Path keysOf(Path folder, Path copy) throws IOException {
         try (var files = Files.walk(folder, 2)) {
             for (Path file : files.toList()) {
                 Files.copy(file, copy.resolve(folder.relativize(file).toString()));

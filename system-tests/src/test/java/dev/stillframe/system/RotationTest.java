@@ -78,6 +78,7 @@ class RotationTest {
     @Test
     void nodesRefuseOldCertificatesAndClientsTheOldAuthority() throws IOException {
         Path oldAuthority = Files.copy(cluster.folder().authorityCertificate(), dir.resolve("ca.pem"));
+        Path outdatedFolder = OtherCopiesTest.keysOf(cluster.folder().path(), dir.resolve("outdated"));
         assertThat(cli("rotate", "authority", "--finish").complaint()).contains("Begin with");
         cli("rotate", "authority").output();
         restart();
@@ -88,6 +89,10 @@ class RotationTest {
                 new AdminClient(new ClusterFolder(dir, cluster.folder().config()), clientKey())) {
             assertThat(outdated.survey(cluster.folder().config().members())).allMatch(NodeStatus::isUntrusted);
         }
+
+        assertThat(Cli.run("replace", "g0-r1", "--force", "--host", "127.0.0.1", "--cluster", outdatedFolder)
+                        .complaint())
+                .contains("out of date");
 
         Path old = copyOf("tls.pem");
         underCalls("rotate", "certificates");

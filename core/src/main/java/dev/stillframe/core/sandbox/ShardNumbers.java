@@ -83,12 +83,17 @@ public final class ShardNumbers {
                                 .map(test -> "shardOf at " + Site.of(code.type(), code.method(), test))));
     }
 
-    /** Unless the call has a constant, that is any which the same run loads and does not just count the shards of. */
+    /** Unless the call has a constant, that is any which the same run or an initializer loads, except to count its shards. */
     private Stream<String> servicesNamedBy(MethodInsnNode call, Code code, Set<Code> reached) {
         AbstractInsnNode source = new Flow(code.method()).lastButOne(call);
         Stream<AbstractInsnNode> sources = source instanceof LdcInsnNode
                 ? Stream.of(source)
-                : reached.stream().flatMap(ShardNumbers::instructions).filter(each -> !calls(each.getNext(), "shards"));
+                : Stream.concat(
+                                reached.stream(),
+                                graph.all().stream()
+                                        .filter(each -> each.method().name.equals("<clinit>")))
+                        .flatMap(ShardNumbers::instructions)
+                        .filter(each -> !calls(each.getNext(), "shards"));
         return sources.<String>mapMulti((each, named) -> {
                     if (each instanceof LdcInsnNode constant && constant.cst instanceof Type type) {
                         named.accept(type.getInternalName());

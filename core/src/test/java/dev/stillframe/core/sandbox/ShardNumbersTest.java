@@ -88,6 +88,10 @@ class ShardNumbersTest {
         assertThat(uses(direct.formatted("Other"), "")).hasSize(1);
         assertThat(uses(helper, helped.formatted("Prices"))).hasSize(1);
         assertThat(uses(helper + helped.formatted("Other"), "")).hasSize(1);
+        assertThat(uses(helper, """
+                enum Kind { ONE(Prices.class); final Class<?> keeper; Kind(Class<?> keeper) { this.keeper = keeper; } }
+                public static boolean mine(Read cx, Kind kind) { return Prices.owns(cx, kind.keeper, 1); }
+                """)).hasSize(1);
         assertThat(uses(helper + helped.formatted("Prices"), helped.formatted("Other")))
                 .isEmpty();
     }
