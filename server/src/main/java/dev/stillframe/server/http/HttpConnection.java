@@ -144,6 +144,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void receive(Exchange exchange, HttpContent content) {
+        quietSeconds = 0;
         if (exchange.reply() == null) {
             long before = exchange.heldBytes();
             boolean small = !HttpBudget.isLarge(exchange.bodyBytes());
