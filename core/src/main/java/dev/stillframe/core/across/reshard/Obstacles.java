@@ -7,6 +7,7 @@ import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
@@ -19,6 +20,7 @@ import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.updates.block.KeyInheritance;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -128,6 +130,29 @@ final class Obstacles {
         return table
                 + " is each shard's own and has rows, which no new shard could take over. Keep them for each shard key"
                 + " in another table and empty this one, or only move the shards";
+    }
+
+    /**
+     * A split multiplies the idempotency keys that name no shard key. With the {@code keyBytes} that the group holds, they may
+     * fill three quarters of its room, which is a little less than one service may hold. This is work for a worker.
+     */
+    static @Nullable String oldKeys(Rows state, List<Shard> shards, Plan plan, Settings settings, long keyBytes) {
+        if (plan.merges()) {
+            return null;
+        }
+        long copies = shards.stream()
+                .filter(shard -> shard.group() == settings.group())
+                .mapToLong(shard -> (plan.heirsOf(shard.index()).count() - 1)
+                        * KeyInheritance.bytesForEveryHeir(state, shard.name(), settings.group()))
+                .sum();
+        if (copies == 0 || keyBytes + copies <= settings.heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT) / 4 * 3) {
+            return null;
+        }
+        return "each new shard needs a copy of the idempotency keys from before `stillframe upgrade`, and "
+                + Topology.groupName(settings.group()) + " has no room for them ("
+                + settings.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT)
+                + "). Try again when they have expired after the upgrade ("
+                + settings.limits().describe(Limit.IDEMPOTENCY_MS) + ")";
     }
 
     /** What must still hold when it is frozen. */

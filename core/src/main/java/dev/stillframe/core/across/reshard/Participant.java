@@ -9,6 +9,7 @@ import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.move.ShardRows;
 import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One term's part in a resharding, in every group: it follows the coordinator's phase, copies its own rows, and reports. */
@@ -237,7 +239,15 @@ final class Participant {
         TimerCheck check = timers != null ? timers : new TimerCheck(own.plan(), rows.shards(), node.group(), state);
         timers = check;
         copyingFrom = own.bookmark();
-        node.host().bulkWorker().submit(() -> sort(rows, copy, check, state), sorted -> {
+        long keyBytes = ledger.certified().header().tally().keyBytes();
+        Settings settings = node.settings();
+        Supplier<Sorter.Sorted> sorting = () -> {
+            String keys = own.bookmark().equals(Bookmark.start(own.plan().id()))
+                    ? Obstacles.oldKeys(state, rows.shards(), own.plan(), settings, keyBytes)
+                    : null;
+            return sort(rows, copy, keys != null ? keys : check.obstacleIn(state));
+        };
+        node.host().bulkWorker().submit(sorting::get, sorted -> {
             if (id == own.plan().id() && sorted.misfit() != null) {
                 problem = sorted.misfit();
             } else if (id == own.plan().id()) {
@@ -249,9 +259,8 @@ final class Participant {
         });
     }
 
-    private static Sorter.Sorted sort(Sorter rows, Copy copy, TimerCheck check, Rows state) {
-        String stray = check.obstacleIn(state);
-        return stray == null ? rows.sort(copy.changes()) : new Sorter.Sorted(List.of(), List.of(), stray);
+    private static Sorter.Sorted sort(Sorter rows, Copy copy, @Nullable String obstacle) {
+        return obstacle == null ? rows.sort(copy.changes()) : new Sorter.Sorted(List.of(), List.of(), obstacle);
     }
 
     private void store(Reshard from, Copy copy, Sorter.Sorted sorted, Steps.Edit edit) {

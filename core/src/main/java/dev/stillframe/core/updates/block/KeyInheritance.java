@@ -1,6 +1,9 @@
 package dev.stillframe.core.updates.block;
 
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +14,8 @@ import java.util.function.LongPredicate;
 public final class KeyInheritance {
     /** The name of no shard. A call with no shard key names its shard, and so will its retry, so no heir needs its key. */
     private static final String NO_HEIR = "";
+
+    private static final long PAGE_BYTES = 1 << 20;
 
     private KeyInheritance() {}
 
@@ -35,6 +40,25 @@ public final class KeyInheritance {
                 .filter(part -> heirs.contains(part.getKey()))
                 .<Item>map(part -> new Item.Inherit(part.getKey(), part.getValue()))
                 .toList();
+    }
+
+    /** The room that each heir needs for those keys of a shard that all its heirs get. It reads all the shard's keys. */
+    public static long bytesForEveryHeir(Rows state, String shard, int group) {
+        long bytes = 0;
+        for (StateKeys.Space space : List.of(StateKeys.Space.KEYED_BUNDLES, StateKeys.Space.KEYED_RECEIPTS)) {
+            byte[] from = space.key().string(shard).toBytes();
+            byte[] end = StateKeys.after(from);
+            List<Entry> page = state.scan(from, end, Integer.MAX_VALUE, PAGE_BYTES, false);
+            while (!page.isEmpty()) {
+                for (Entry row : page) {
+                    byte[] bundle = Shelf.bundleOf(row, group);
+                    bytes += Bundle.isSalted(bundle) ? 0 : Bundle.heapBytes(row.key(), bundle);
+                }
+                from = Range.of(page.getLast().key()).to();
+                page = state.scan(from, end, Integer.MAX_VALUE, PAGE_BYTES, false);
+            }
+        }
+        return bytes;
     }
 
     /** Takes the keys out of a bundle's row that have shard keys which its shard does not own, if there are any. */
