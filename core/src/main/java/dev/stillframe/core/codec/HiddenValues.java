@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * for which that could be wrong: if the value is gone; if it has left its place, and the new record has taken no other's; or
  * if the new record has taken it over, while the old one lives on elsewhere. A stored record that lacks the field may have been
  * made by an earlier run, so the value is in doubt too if one is brought to the place that it has left, or anywhere if it is gone. For
- * the same reason it is in doubt once the run has read it, and made a record of its type in a new place outside its row.
+ * the same reason it is in doubt once the run has read it, and made a record of its type in a new place outside its row, or
+ * anywhere in another table while it leaves that row alone.
  */
 public final class HiddenValues {
     private record Value(Class<?> record, int tag, ByteBuffer bytes) {}
@@ -62,11 +63,23 @@ public final class HiddenValues {
     /** For each type of which a record was made without a place, the values that every row which got one had. */
     private final Map<Class<?>, Set<Value>> besideAllMade = new HashMap<>();
 
-    private final Set<Value> read = new HashSet<>();
+    /** The tables in which the run has read each value, and those in which it has made a record of each type. */
+    private final Map<Value, Set<String>> read = new HashMap<>();
+
+    private final Map<Class<?>, Set<String>> madeIn = new HashMap<>();
+    private String writtenTable = "";
 
     /** Notes a row that the run has read. */
-    public void read(Codec codec, byte[] row) {
-        forEach(codec, row, read::add);
+    public void read(String table, Codec codec, byte[] row) {
+        forEach(
+                codec,
+                row,
+                value -> read.computeIfAbsent(value, _ -> new HashSet<>()).add(table));
+    }
+
+    /** Notes where the next value is stored. */
+    public void writesTo(String table) {
+        writtenTable = table;
     }
 
     /** Notes a row that is deleted or overwritten. */
@@ -143,6 +156,8 @@ public final class HiddenValues {
         made.add(record);
         if (!placed) {
             justMade.add(record);
+        } else {
+            madeIn.computeIfAbsent(record, _ -> new HashSet<>()).add(writtenTable);
         }
     }
 
@@ -175,7 +190,7 @@ public final class HiddenValues {
                         gone.stream().filter(value -> made.contains(value.record()) || isBroughtWithout(value)),
                         ousted.stream(),
                         displaced.stream().filter(value -> besideAllMade.containsKey(value.record())),
-                        read.stream().filter(this::mayHaveACopyElsewhere),
+                        read.keySet().stream().filter(this::mayHaveACopyElsewhere),
                         succeeded.stream()
                                 .filter(old -> kept.contains(ByteBuffer.wrap(old.toBytes(true))))
                                 .flatMap(HiddenValues::valuesOf)
@@ -187,7 +202,9 @@ public final class HiddenValues {
 
     private boolean mayHaveACopyElsewhere(Value value) {
         Set<Value> beside = besideAllMade.get(value.record());
-        return beside != null && !beside.contains(value);
+        boolean madeInAnotherTable =
+                !read.getOrDefault(value, Set.of()).containsAll(madeIn.getOrDefault(value.record(), Set.of()));
+        return (beside != null && !beside.contains(value)) || (madeInAnotherTable && !taken.containsKey(value));
     }
 
     private boolean isBroughtWithout(Value value) {

@@ -62,6 +62,9 @@ final class Listing {
     /** The classes whose members the listed code names. */
     private final Set<String> owners = new HashSet<>();
 
+    /** The types that the listed code tells values apart by. */
+    private final SortedSet<String> tested = new TreeSet<>();
+
     /** See {@link Callbacks}. */
     private boolean callsBack;
 
@@ -131,6 +134,10 @@ final class Listing {
                 }
             }
         } while (!unlisted.isEmpty());
+        tested.forEach(type -> add(type
+                + met.keySet().stream()
+                        .filter(name -> classes.ancestry(name).contains(type))
+                        .toList()));
     }
 
     private String digest() {
@@ -208,6 +215,13 @@ final class Listing {
 
     private void note(AbstractInsnNode instruction) {
         callsBack |= Callbacks.mayFollow(classes, instruction);
+        if (instruction instanceof TypeInsnNode test && test.getOpcode() == Opcodes.INSTANCEOF) {
+            tested.add(test.desc);
+        } else if (instruction instanceof InvokeDynamicInsnNode choice && choice.name.equals("typeSwitch")) {
+            Arrays.stream(choice.bsmArgs)
+                    .filter(Type.class::isInstance)
+                    .forEach(type -> tested.add(((Type) type).getInternalName()));
+        }
         MethodInsnNode call = CallGraph.callOf(instruction);
         if (call != null) {
             owners.add(call.owner);
@@ -359,8 +373,14 @@ final class Listing {
     }
 
     private List<Integer> reach(Predicate<ClassNode> types, Predicate<MethodNode> methods) {
-        return classes.all().stream()
+        List<ClassNode> having = classes.all().stream()
                 .filter(type -> type.methods.stream().anyMatch(methods) && types.test(type))
+                .toList();
+        if (having.size() > 1) {
+            // Which of them runs depends on whose each is.
+            having.forEach(type -> add(type.name));
+        }
+        return having.stream()
                 .flatMap(type -> type.methods.stream().filter(methods))
                 .map(this::numberOf)
                 .toList();

@@ -116,6 +116,9 @@ class AlteredShardKeysTest {
             key = "" + Objects.hash(part);   | sealed interface Part {} record In(String text %s) implements Part {} | `` | , int more
             key = Optional.of(part).map(Object::toString).get(); | record Part(String text %s) {}              | `` | , int more
             key = "" + new Part();           | class Top { public String toString() { return "%s"; } } class Made extends Top {} record Part() { public String toString() { return "" + new Made(); } } | a | b
+            Object any = part; key = any instanceof Hq ? "a" : "b"; | interface Hq {} record Part(String text) %s {} | `` | implements Hq
+            Object any = part; key = switch (any) { case Hq hq -> "a"; default -> "b"; }; | interface Hq {} record Part(String text) %s {} | `` | implements Hq
+            key = part.of();                 | sealed interface Part { default String of() { return "a"; } } record A(int n) implements Part { %s } | public String of() { return "b"; } } record B(int n) implements Part { | } record B(int n) implements Part { public String of() { return "b"; }
             key = Names.of(key, name);       | enum Part {} class Names { static String of(String a, String b) { return a + b + %s; } } | a | b
             """)
     void norMayAnythingThatItIsMadeOfChange(String body, String types, String before, String after)

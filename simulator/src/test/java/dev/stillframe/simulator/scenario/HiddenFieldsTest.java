@@ -41,7 +41,7 @@ class HiddenFieldsTest {
                     cx.put(BOARDS, 1, new Board(List.of(List.of(all.get(0)), List.of(all.get(1)))));
                 }
                 @Exposed public static void run(Update cx, String what) {
-                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|mail|fresh|add") ? null : cx.get(LISTS, 1).orElseThrow().all();
+                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|mail|fresh|add") ? null : cx.get(LISTS, 1).orElseThrow().all();
                     List<List<Item>> columns = what.matches("stack|add") ? cx.get(BOARDS, 1).orElseThrow().columns() : null;
                     switch (what) {
                         case "renumber" -> cx.put(LISTS, 2, new Lines(List.of(line(1, "lamp", "", 0), line(2, "mug", "", 0))));
@@ -76,6 +76,7 @@ class HiddenFieldsTest {
                         case "promote" -> { cx.delete(LINES, 1); cx.put(LINES, 5, cx.get(LINES, 3).orElseThrow()); }
                         case "restock" -> cx.put(CARTS, 1, new Cart(List.of(cx.get(LINES, 3).orElseThrow()), cx.get(CARTS, 1).orElseThrow().lines()));
                         case "stage" -> cx.put(LINES, 4, line(cx.get(LINES, 1).orElseThrow().number(), "quill", "", 0));
+                        case "restage" -> cx.put(ITEMS, 1, line(cx.get(LINES, 1).orElseThrow().number(), "quill", "", 0));
                         case "mail" -> cx.send(Shop::hear, line(cx.scan(LINES, null, null, 1).getFirst().value().number(), "quill", "", 0));
                         case "fresh" -> cx.put(LINES, 4, line(cx.get(LINES, 3).orElseThrow().number(), "quill", "", 0));
                         case "append" -> cx.put(LISTS, 1, new Lines(List.of(all.get(0), all.get(1), all.get(2), line(4, "cap", "", 0))));
@@ -143,7 +144,7 @@ class HiddenFieldsTest {
 
     /** A later update may put it in the old one's place, also when the newer version is back. */
     @ParameterizedTest
-    @ValueSource(strings = {"stage", "mail"})
+    @ValueSource(strings = {"stage", "restage", "mail"})
     void soIsOneThatMayBeACopyForLater(String what) {
         aRecordThatMayBeAnOldOneRemadeIsRefused(what);
     }

@@ -72,6 +72,7 @@ final class KeptFields {
         byte[] row = transaction.peek(key);
         if (guarding) {
             hidden.take(table.value(), row);
+            hidden.writesTo(table.name());
         }
         return deleted.remove(key) != null ? state.get(key) : row;
     }
@@ -85,13 +86,13 @@ final class KeptFields {
     @Nullable
     Object readRow(TableType table, byte[] bytes) {
         Object value = table.value().fromBytes(bytes);
-        noteRow(table.value(), value, bytes);
+        noteRow(table, value, bytes);
         return value;
     }
 
     List<Row<Object, Object>> noteRows(TableType table, List<Row<Object, Object>> rows, List<Entry> stored) {
         for (int i = 0; i < rows.size(); i++) {
-            noteRow(table.value(), rows.get(i).value(), stored.get(i).value());
+            noteRow(table, rows.get(i).value(), stored.get(i).value());
         }
         return rows;
     }
@@ -116,10 +117,11 @@ final class KeptFields {
         return whole;
     }
 
-    private void noteRow(Codec codec, @Nullable Object value, byte[] bytes) {
+    private void noteRow(TableType table, @Nullable Object value, byte[] bytes) {
+        Codec codec = table.value();
         unknown.noteRow(codec, value, bytes);
         if (guarding && appliesTo(codec)) {
-            hidden.read(codec, bytes);
+            hidden.read(table.name(), codec, bytes);
         }
     }
 
