@@ -17,7 +17,8 @@ A copy over another row of the same table is still taken, since that is also how
 
 ## Test
 
-The case `restage` of `HiddenFieldsTest.soIsOneThatMayBeACopyForLater`, seen to fail without the fix.
+The case `restage` of `HiddenFieldsTest.soIsOneThatMayBeACopyForLater`, seen to fail without the fix. The case `ship`
+read a list that it did not use, which gave it this bug's very shape. It no longer does.
 
 ## Scripts
 

@@ -23,13 +23,15 @@ disagreed. This is what became of each. The numbers are those of bugs.
 | A full heap under load ended the node | 75, 76, 201, 239, 249 |
 | A constructor's mutable copy changed stored rows | 62 |
 | Retired keys, and the old majority after growth, certified new frames | 134 |
+| A proof showed neighbouring keys, and hashes of their values | 135 |
+| A replaced machine's keys still opened links | 134 |
 | Java could not read map keys with half a surrogate pair | 203 |
 
 ## Still open
 
 Each is in [the open bugs](open-bugs.md): an old disk of a group of one (40), a struck-out group (51), a resharding's last step (137), stuck
-code that bans a method or restarts a majority (96, 139), overload with small stores or on 120 groups (140), a proof's neighbours (135), a
-stolen folder (134), and nodes that differ near a budget (141).
+code that bans a method or restarts a majority (96, 139), overload with small stores or on 120 groups (140), and
+nodes that differ near a budget (141).
 
 ## No fix is possible
 

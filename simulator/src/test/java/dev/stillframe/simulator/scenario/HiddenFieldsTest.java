@@ -41,7 +41,7 @@ class HiddenFieldsTest {
                     cx.put(BOARDS, 1, new Board(List.of(List.of(all.get(0)), List.of(all.get(1)))));
                 }
                 @Exposed public static void run(Update cx, String what) {
-                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|mail|fresh|add") ? null : cx.get(LISTS, 1).orElseThrow().all();
+                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|mail|fresh|add|ship") ? null : cx.get(LISTS, 1).orElseThrow().all();
                     List<List<Item>> columns = what.matches("stack|add") ? cx.get(BOARDS, 1).orElseThrow().columns() : null;
                     switch (what) {
                         case "renumber" -> cx.put(LISTS, 2, new Lines(List.of(line(1, "lamp", "", 0), line(2, "mug", "", 0))));

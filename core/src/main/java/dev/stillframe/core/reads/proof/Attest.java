@@ -5,6 +5,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -56,7 +57,14 @@ public record Attest(long id, long frame, List<Range> ranges, int format, boolea
 
     /** The most that it takes on a link. */
     long bytes() {
-        return bytesOf(ranges);
+        return bytesOf(ranges)
+                - (format == Excerpt.FORMAT
+                        ? 0
+                        : ranges.stream().mapToLong(Attest::sharedBytes).sum());
+    }
+
+    private static int sharedBytes(Range range) {
+        return Math.max(0, Arrays.mismatch(range.from(), range.to()));
     }
 
     /** As how many ranges these count. Long keys count as several, since each signer is sent them. */

@@ -110,6 +110,9 @@ final class Prover {
             proving.askingBytes +=
                     attest.bytes() * (format == Extract.FORMAT ? node.topology().replicas() : 1);
         });
+        if (proving.askingBytes > node.memory().largeBytes()) {
+            throw new Refusal(tooLarge("send its signers more keys than this node's heap has room for"));
+        }
         if (!node.memory().mayGrow(0, proving.askingBytes)) {
             throw new Refusal(overloaded());
         }
