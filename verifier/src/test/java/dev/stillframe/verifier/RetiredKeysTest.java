@@ -3,6 +3,7 @@ package dev.stillframe.verifier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.cluster.Changes;
 import dev.stillframe.core.base.cluster.Limits;
@@ -44,14 +45,31 @@ class RetiredKeysTest {
         assertThatThrownBy(() -> verify(3, frame - 1)).hasMessageContaining("is not as g1-r0 signed it");
     }
 
+    @Test
+    void norDoesTheMajorityOfAFormerSize() throws InvalidProof {
+        ((ArrayNode) answer.at("/proof/groups/0/certificate")).remove(1);
+        byte[] lie = shop.signedByALiar(answer);
+
+        assertThat(verify(aloneUntil(frame + 1_000_000), lie).frame()).isEqualTo(frame);
+        assertThatThrownBy(() -> verify(aloneUntil(frame - 1), lie)).hasMessageContaining("1 of the 2 signatures");
+    }
+
+    private static Changes aloneUntil(long end) {
+        return new Changes("", List.of(), List.of(new Changes.FormerSize(1, end)));
+    }
+
     private Verified verify(int retired, long end) throws InvalidProof {
         var ends = Map.of(HexFormat.of().formatHex(shop.publicKey(retired)), end);
+        return verify(new Changes("", List.of(), List.of(), ends, null), Shop.bytes(answer));
+    }
+
+    private Verified verify(Changes changes, byte[] body) throws InvalidProof {
         var keys = new PublicKeys(
                 shop.cluster.topology(),
                 IntStream.range(0, 9)
                         .mapToObj(node -> List.of(shop.publicKey(node)))
                         .toList(),
-                new Changes("", List.of(), List.of(), ends, null));
-        return new Verifier(keys, Limits.DEFAULTS, List.of(Shop.FIRST)).verify(Shop.bytes(answer));
+                changes);
+        return new Verifier(keys, Limits.DEFAULTS, List.of(Shop.FIRST)).verify(body);
     }
 }
