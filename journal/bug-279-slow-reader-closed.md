@@ -1,10 +1,10 @@
-# Bug 279: a client that kept reading a large reply slowly was closed as stalled
+# Bug 279: a client that keeps reading a large reply slowly is closed as stalled
+
+This bug is open.
 
 - **Found by** the tester of the clients (a model).
-- **How it showed.** A client read an answer of 8.5 MB at 20 KB/s, with no pause. The node closed after 30 s, and the reply ended at 3.9 MB.
-- **Cause.** A node sees a reply move only when the kernel asks for more, which it did once a third of its buffer of 4 MB was free.
-- **Fix.** The kernel takes only about 256 KiB that it cannot send yet (`TCP_NOTSENT_LOWAT`), so it asks for more as the client reads.
-- **Test.** `HttpServerTest.aClientThatTakesLessThanTheKernelCouldBufferHasNotStalled`, which failed without the fix. The script is `slow-reader-closed`.
-- **What remains.** TCP shows a reader's progress in steps, so one that takes under about 10 KB a second may still look stalled. Where there is
-  no epoll, nothing has changed.
-- **Cost.** A large reply takes more writes, which was not measured. What a slow client has yet to take counts against the node's buffers for longer.
+- **How it shows.** A client read an answer of 8.5 MB at 20 KB/s, with no pause. The node closed after 30 s, and the reply ended at 3.9 MB.
+- **Cause.** A node sees a reply move only when the kernel asks for more, which it does once a third of its buffer of 4 MB is free.
+- **Tried.** With `TCP_NOTSENT_LOWAT` at 256 KiB the script passed, but that caused [bug 296](bug-296-slower-reader-closed.md), and was undone.
+- **Left to try.** Ask the kernel how much the client has acknowledged, before closing.
+- **Script.** `slow-reader-closed`.

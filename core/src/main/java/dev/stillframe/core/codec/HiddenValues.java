@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * if the new record has taken it over, while the old one lives on elsewhere. A stored record that lacks the field may have been
  * made by an earlier run, so the value is in doubt too if one is brought to the place that it has left, or anywhere if it is gone. For
  * the same reason it is in doubt once the run has read it, and made a record of its type in a new place outside its row, or
- * anywhere in another table while it leaves that row alone.
+ * in a message or anywhere in another table while it leaves that row alone.
  */
 public final class HiddenValues {
     private record Value(Class<?> record, int tag, ByteBuffer bytes) {}
@@ -67,6 +67,10 @@ public final class HiddenValues {
     private final Map<Value, Set<String>> read = new HashMap<>();
 
     private final Map<Class<?>, Set<String>> madeIn = new HashMap<>();
+
+    /** As {@link #besideAllMade}, but without messages, whose records count as made in a table with no name. */
+    private final Map<Class<?>, Set<Value>> besideAllStored = new HashMap<>();
+
     private String writtenTable = "";
 
     /** Notes a row that the run has read. */
@@ -105,9 +109,15 @@ public final class HiddenValues {
         for (Class<?> record : justMade) {
             Set<Value> own = new HashSet<>();
             forEach(codec, before, own::add);
-            besideAllMade.computeIfAbsent(record, _ -> own).retainAll(own);
+            besideAllMade.computeIfAbsent(record, _ -> new HashSet<>(own)).retainAll(own);
+            if (writtenTable.isEmpty()) {
+                madeIn.computeIfAbsent(record, _ -> new HashSet<>()).add(writtenTable);
+            } else {
+                besideAllStored.computeIfAbsent(record, _ -> own).retainAll(own);
+            }
         }
         justMade.clear();
+        writtenTable = "";
         Map<Integer, List<StoredValue>> old = recordsByPlace(codec, before);
         recordsByPlace(codec, after).forEach((place, now) -> compare(old.getOrDefault(place, List.of()), now));
     }
@@ -201,7 +211,7 @@ public final class HiddenValues {
     }
 
     private boolean mayHaveACopyElsewhere(Value value) {
-        Set<Value> beside = besideAllMade.get(value.record());
+        Set<Value> beside = besideAllStored.get(value.record());
         boolean madeInAnotherTable =
                 !read.getOrDefault(value, Set.of()).containsAll(madeIn.getOrDefault(value.record(), Set.of()));
         return (beside != null && !beside.contains(value)) || (madeInAnotherTable && !taken.containsKey(value));

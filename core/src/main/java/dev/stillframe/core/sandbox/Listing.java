@@ -233,6 +233,7 @@ final class Listing {
             owners.add(field.owner);
             meetTypesIn(field.desc);
         } else if (instruction instanceof LdcInsnNode constant && constant.cst instanceof Type type) {
+            tested.add(type.getInternalName());
             meetTypesIn(type.getDescriptor());
         }
     }

@@ -119,6 +119,7 @@ class AlteredShardKeysTest {
             Object any = part; key = any instanceof Hq ? "a" : "b"; | interface Hq {} record Part(String text) %s {} | `` | implements Hq
             Object any = part; key = switch (any) { case Hq hq -> "a"; default -> "b"; }; | interface Hq {} record Part(String text) %s {} | `` | implements Hq
             key = part.of();                 | sealed interface Part { default String of() { return "a"; } } record A(int n) implements Part { %s } | public String of() { return "b"; } } record B(int n) implements Part { | } record B(int n) implements Part { public String of() { return "b"; }
+            key = Hq.class.isInstance(part) ? "a" : "b"; | interface Hq {} record Part(String text) %s {} | `` | implements Hq
             key = Names.of(key, name);       | enum Part {} class Names { static String of(String a, String b) { return a + b + %s; } } | a | b
             """)
     void norMayAnythingThatItIsMadeOfChange(String body, String types, String before, String after)

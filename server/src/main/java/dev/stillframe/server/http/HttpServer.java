@@ -25,9 +25,6 @@ public final class HttpServer {
     /** Enough for a turn's replies to leave in one system call. The rest wait on the heap. */
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 256 << 10);
 
-    /** A reply is seen to move only when the kernel asks for more, which it would otherwise do once in a megabyte or so. */
-    private static final int KERNEL_UNSENT_BYTES = 256 << 10;
-
     private static final long QUIET_NANOS = 500_000_000;
 
     /** A second before the node must have stopped. */
@@ -157,7 +154,6 @@ public final class HttpServer {
                 return;
             }
             channel.config().setWriteBufferWaterMark(UNSENT_BYTES).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-            transport.limitUnsent(channel, KERNEL_UNSENT_BYTES);
             tls.acceptClient(channel);
             var decoder = new RequestDecoder();
             var connection = new HttpConnection(this, channel, decoder, seat);

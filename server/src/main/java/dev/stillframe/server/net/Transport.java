@@ -126,13 +126,6 @@ public final class Transport {
         }
     }
 
-    /** Has the kernel, where it can, take only about this much that it cannot send yet. Bytes in flight do not count. */
-    public void limitUnsent(Channel channel, long bytes) {
-        if (epoll) {
-            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, bytes);
-        }
-    }
-
     private static final class Acceptor extends ChannelInboundHandlerAdapter {
         private final Consumer<Channel> accepted;
 

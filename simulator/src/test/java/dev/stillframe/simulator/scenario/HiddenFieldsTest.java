@@ -41,7 +41,7 @@ class HiddenFieldsTest {
                     cx.put(BOARDS, 1, new Board(List.of(List.of(all.get(0)), List.of(all.get(1)))));
                 }
                 @Exposed public static void run(Update cx, String what) {
-                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|mail|fresh|add|ship") ? null : cx.get(LISTS, 1).orElseThrow().all();
+                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|count|mail|fresh|add|ship") ? null : cx.get(LISTS, 1).orElseThrow().all();
                     List<List<Item>> columns = what.matches("stack|add") ? cx.get(BOARDS, 1).orElseThrow().columns() : null;
                     switch (what) {
                         case "renumber" -> cx.put(LISTS, 2, new Lines(List.of(line(1, "lamp", "", 0), line(2, "mug", "", 0))));
@@ -77,6 +77,11 @@ class HiddenFieldsTest {
                         case "restock" -> cx.put(CARTS, 1, new Cart(List.of(cx.get(LINES, 3).orElseThrow()), cx.get(CARTS, 1).orElseThrow().lines()));
                         case "stage" -> cx.put(LINES, 4, line(cx.get(LINES, 1).orElseThrow().number(), "quill", "", 0));
                         case "restage" -> cx.put(ITEMS, 1, line(cx.get(LINES, 1).orElseThrow().number(), "quill", "", 0));
+                        case "count" -> {
+                            Line next = line(cx.get(LINES, 1).orElseThrow().number() + 1, "pen", "", 0);
+                            cx.put(LINES, 1, next);
+                            cx.send(Shop::hear, next);
+                        }
                         case "mail" -> cx.send(Shop::hear, line(cx.scan(LINES, null, null, 1).getFirst().value().number(), "quill", "", 0));
                         case "fresh" -> cx.put(LINES, 4, line(cx.get(LINES, 3).orElseThrow().number(), "quill", "", 0));
                         case "append" -> cx.put(LISTS, 1, new Lines(List.of(all.get(0), all.get(1), all.get(2), line(4, "cap", "", 0))));
@@ -147,6 +152,11 @@ class HiddenFieldsTest {
     @ValueSource(strings = {"stage", "restage", "mail"})
     void soIsOneThatMayBeACopyForLater(String what) {
         aRecordThatMayBeAnOldOneRemadeIsRefused(what);
+    }
+
+    @Test
+    void aRowMayBeChangedAndTheNewRecordSent() {
+        stage.update(0, "shop.run", "'count'").result();
     }
 
     @Test

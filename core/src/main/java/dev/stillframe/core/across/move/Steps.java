@@ -2,6 +2,7 @@ package dev.stillframe.core.across.move;
 
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.HashSet;
 import java.util.List;
@@ -40,11 +41,23 @@ public final class Steps {
         void run(long after, Consumer<Edit> step, Runnable logged);
     }
 
+    /** Measures the idempotency keys of a shard that a split gives to all its heirs. Any thread may use it. */
+    @FunctionalInterface
+    public interface SharedKeys {
+        long bytesOf(Rows state, String shard, int group);
+    }
+
     private final Runner runner;
+    private final SharedKeys sharedKeys;
     private final Set<String> waiting = new HashSet<>();
 
-    public Steps(Runner runner) {
+    public Steps(Runner runner, SharedKeys sharedKeys) {
         this.runner = runner;
+        this.sharedKeys = sharedKeys;
+    }
+
+    public SharedKeys sharedKeys() {
+        return sharedKeys;
     }
 
     public void take(String subject, long after, Consumer<Edit> step) {

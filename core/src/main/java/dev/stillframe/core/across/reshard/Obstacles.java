@@ -4,6 +4,7 @@ import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.FailedMessages;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
@@ -20,7 +21,6 @@ import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
-import dev.stillframe.core.updates.block.KeyInheritance;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -136,14 +136,15 @@ final class Obstacles {
      * A split multiplies the idempotency keys that name no shard key. With the {@code keyBytes} that the group holds, they may
      * fill three quarters of its room, which is a little less than one service may hold. This is work for a worker.
      */
-    static @Nullable String oldKeys(Rows state, List<Shard> shards, Plan plan, Settings settings, long keyBytes) {
+    static @Nullable String oldKeys(
+            Rows state, List<Shard> shards, Plan plan, Settings settings, long keyBytes, Steps.SharedKeys shared) {
         if (plan.merges()) {
             return null;
         }
         long copies = shards.stream()
                 .filter(shard -> shard.group() == settings.group())
                 .mapToLong(shard -> (plan.heirsOf(shard.index()).count() - 1)
-                        * KeyInheritance.bytesForEveryHeir(state, shard.name(), settings.group()))
+                        * shared.bytesOf(state, shard.name(), settings.group()))
                 .sum();
         if (copies == 0 || keyBytes + copies <= settings.heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT) / 4 * 3) {
             return null;

@@ -243,7 +243,7 @@ final class Participant {
         Settings settings = node.settings();
         Supplier<Sorter.Sorted> sorting = () -> {
             String keys = own.bookmark().equals(Bookmark.start(own.plan().id()))
-                    ? Obstacles.oldKeys(state, rows.shards(), own.plan(), settings, keyBytes)
+                    ? Obstacles.oldKeys(state, rows.shards(), own.plan(), settings, keyBytes, steps.sharedKeys())
                     : null;
             return sort(rows, copy, keys != null ? keys : check.obstacleIn(state));
         };

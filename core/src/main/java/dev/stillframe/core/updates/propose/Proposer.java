@@ -35,6 +35,7 @@ import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.BlockRun;
 import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.KeyInheritance;
 import dev.stillframe.core.updates.block.ReceiptIndex;
 import dev.stillframe.core.updates.reproduce.Finding;
 import dev.stillframe.core.updates.submit.Command;
@@ -156,7 +157,9 @@ public final class Proposer {
                 new Replies(node, parts.leaders(), raft.term()));
         this.pipeline = new Pipeline(leading, raft, events);
         this.mail = new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(job)));
-        var steps = new Steps((after, step, logged) -> turnstile.pass(() -> add(new StepJob(after, step, logged))));
+        var steps = new Steps(
+                (after, step, logged) -> turnstile.pass(() -> add(new StepJob(after, step, logged))),
+                KeyInheritance::bytesForEveryHeir);
         this.mover = new Mover(node, ledger, parts.leaders(), steps, hold, leading.courier()::rearranged);
         this.resharder = new Resharder(node, ledger, parts.catalogs(), parts.leaders(), steps);
         this.rejoiner = new Rejoiner(node, ledger, raft, parts.catalogs(), parts.leaders(), steps);
