@@ -4,7 +4,7 @@ Found by the tester of the last fixes (a model).
 
 ## How it showed
 
-A client that read a reply of 1 MB at 3 KB/s got 390 KB of it.
+A client that read a reply of 1 MB at 3 KB/s got 390 KB of it. Of 30 that read 1.9 MB at 150 KB/s, 18 were cut off, and SIGTERM cut such replies too.
 
 ## Cause
 
@@ -16,11 +16,11 @@ That fix is undone, since this bug broke what had worked. Bug 279 is open again.
 
 ## Test
 
-Only the script, which failed before.
+Only the scripts, which failed before.
 
 ## Scripts
 
-`slower-reader-closed` passes, also with `CONTROL=1`.
+`slower-reader-closed` passes, also with `CONTROL=1`. So do `mobile-readers-cut` and `sigterm-cuts-slow-reply`, whose controls were not run again.
 
 ## Cost
 

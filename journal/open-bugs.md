@@ -9,13 +9,14 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
 | 40 | The disk of a group's only replica serves alone after the group has grown, if no peer can reach it | Its files are those of an ordinary restart of a group of one. It is fixed with a peer up | `old-disk-no-peer` |
-| 294 | During a rollback, an update rewrites a row and stages a copy over a draft, or sends one. Once the newer version puts that back, a hidden field is zeroed | The fix of bug 290 spares updates that write the row which they read, since ordinary ones look the same (bug 297). Found by the tester of the last fixes (a model). Giving the copy the row's hidden fields was not tried | `counted-draft-outlives-rollback` |
-| 10 | After a rollback, a record that is made in an old one's place is taken for it, and gets its hidden fields | The old version has the same code for an edit as for a replacement. Only refusing every write to such a row could tell | `new-record-inherits-field` |
-| 171 | If 0.2.0 has deleted a removed service's last jar, any jar that has run may take its timers, even with another type | Nothing that is left tells the right jar from a wrong one. Refusing them all would leave only `drop` | `old-timer-outlives-its-jar` |
+| 294 | During a rollback, an update rewrites a row and stages a copy over a draft, or sends one. Once the newer version puts that back, a hidden field is zeroed | The fix of bug 290 spares updates that write the row which they read, since ordinary ones look the same. That of bug 297 spares their messages and timers too. Found by the tester of the last fixes (a model). Giving the copy the row's hidden fields was not tried | `counted-draft-outlives-rollback`, `timed-copy-outlives-rollback` |
+| 10 | After a rollback, a record that is made in an old one's place is taken for it, and gets its hidden fields | The old version has the same code for an edit as for a replacement. Refusing every write to such a row is possible, and was declined, since a rollback must keep serving. A second tester agrees that nothing keeps both uses | `new-record-inherits-field` |
+| 171 | If 0.2.0 has deleted a removed service's last jar, any jar that has run may take its timers, even with another type | No record tells the right jar from a wrong one. Two fixes are left to try: take a jar only once every later one is known to lack the service, or refuse until the operator vouches for it | `old-timer-outlives-its-jar` |
 | 56 | Behind a proxy that resends and does not list its tries, a committed update is reported as refused | A verdict covers only the last try. Doubting every proxy was tried, and caused bug 241 | `unlisted-resend-denies-commit` |
 | 289 | A jar that 0.2.0 deployed twice counts as a rollback after `upgrade`, so some updates of rows with a removed field are refused until a new jar is deployed | The fix of bug 274 caused it, and stays since that bug lost data. The list of past releases is the same in both cases | `redeploy-before-upgrade-refuses-updates` |
 | 282 | Where all links are slow, one large write stops its group's updates for 20 to 42 s | The fix of bug 251 doubled it, and stays since that bug was worse. Spacing out the write's copies was tried: [its file](bug-282-one-large-write-on-slow-links.md) says why it was dropped | `one-large-write-on-slow-links` |
 | 137 | If the group that decides a resharding fails at its end, the service takes no updates in other groups | It is an atomic commit. A timeout was tried, and lost an acknowledged update | `reshard-outlives-coordinator` |
+| 298 | A split and then a merge soon after `upgrade` multiply the old idempotency keys, and keyed updates are `overloaded` until they expire | The check of bug 283 skips merges. Found by the tester of the last fixes (a model). Not tried | `merge-multiplies-old-keys` |
 | 279 | A client that reads a reply of over 4 MB at under about 45 KB/s is closed as stalled | [Its file](bug-279-slow-reader-closed.md) has a fix that was undone, and one that is left to try | `slow-reader-closed` |
 | 281 | A flood of proofs of megabytes of rows serves almost none on a small heap, and many end in `deadline`. Under cluster version 2 it can end a replica | Admission does not know their size. Using the bytes that the read saw was not tried. Found by the tester of the clients (a model) | `heavy-proof-flood` |
 | 80 | A fivefold burst of long scans halves the reads that are answered within 300 ms, while it lasts | On a quiet machine, 2,177 of 4,000 a second were, and 3,238 were answered at all. The burst opens 12,000 connections on the nodes' four cores, and in two busier runs the script's own generator ran up to 450 ms late. No fix was tried | `scan-burst` |
@@ -58,8 +59,9 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 240 | A copy that is staged in the same row or over another row of its table, or one that is made from a read's answer, can zero a hidden field once the newer version is back |
 | 270 | The room for followers is borrowed, and calls that come later do not see that it is taken |
 | 274 | A rollback that 0.1.0 made is taken for a new jar, which gives its hidden fields up |
+| 293 | A proof within the stated limits is `over_budget` if its keys, once for each replica, do not fit a small or full heap (seen once) |
 | 284 | An upload can be closed if all of a node's connections turn over within a second |
-| 280 | One row whose JSON takes over 5 s on a link between nodes still stops a follower |
+| 280 | One row whose JSON takes over 4.5 s on a link between nodes still stops a follower |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl. Where all links are slow, large writes cost elections |
 | 277 | `timers` and `messages` commands miss a shard that moves away and back within one request |
 
@@ -74,6 +76,8 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | | A new group is not told of unfinished drops, or of shards that only other groups have activated |
 | | A request that takes over 5 s to upload never succeeds through a client, whatever its deadline |
 | | A failed backup keeps its pin for up to 10 s, so that an immediate repeat is refused. An interrupted `group remove` of 0.2.0 outlives a restore |
+| | At 4 Mbit/s between nodes, the follower of `follower-stuck-on-slow-peer` had neither failed nor become exact after 45 s (seen once) |
+| | A deployment may get no answer from a group that is apart and cannot elect again. `replace` may call a current folder out of date if only a stale machine answers |
 | | Each follower of a table has its own ration of retries, and only the replica that is asked keeps a followed table's longer past |
 | | If only groups that 0.2.0 added can vouch, `group remove` of one that is down may lose a removed service's rows |
 

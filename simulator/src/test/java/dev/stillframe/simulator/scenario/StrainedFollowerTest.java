@@ -221,6 +221,14 @@ class StrainedFollowerTest {
                         ask(stage, 1, "desk", "items").code()))
                 .containsExactlyInAnyOrder("ok", "bad_token");
         assertThat(stage.count(Counter.BYTES_SENT) - before).isLessThan(6 << 20);
+
+        for (int node = 0; node < 2; node++) {
+            long askedAt = stage.cluster.timeline().nowMicros();
+            ask(stage, node, "desk", "items");
+            assertThat(stage.cluster.timeline().nowMicros() - askedAt)
+                    .as("clients wait for 5 s")
+                    .isLessThan(4_600_000);
+        }
     }
 
     private Stage.Reply ask(Stage stage, int node, String service, String table) {

@@ -25,7 +25,9 @@ public final class Exports {
     private static final int MOST_OPEN = 16;
 
     private static final int MOST_TABLES = 64;
-    private static final long DEADLINE_MICROS = 5_000_000;
+
+    /** The clients wait for 5 s, and must hear how it has ended. */
+    private static final long DEADLINE_MICROS = 4_500_000;
 
     private record Open(Export export, Consumer<Response> done) {}
 
