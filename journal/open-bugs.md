@@ -33,9 +33,9 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 6 | A table that declares nothing is not checked if it is passed around, read in an instance method, keyed through a second constructor, or written by an update with no shard key |
 | 11 | A group that a node of 0.2.0 leads ignores a deployment's fence |
 | 16 | A timer that 0.2.0 set is judged by whether the running version calls `cancel` |
-| 18 | A read's `cx.now()` may show a leap in another group's stamps, which no run could cause. With two groups of one replica, a new group's fast clock may stay ahead |
+| 18 | A read's `cx.now()` may show a leap in another group's stamps, which no run could cause. An added group's ran 250 ms ahead, which is the manual's limit. With two groups of one replica, a new group's fast clock may stay ahead |
 | 24 | The first files of a restored cluster, put back on all of a group's disks while every other node stops too, are taken for a first start |
-| 44 | A token of the lost history is taken by an update, by a read of other groups, even of a shard that has since moved there (seen once), and by a read that enters the group only in a call that moved. A client keeps a refused token until it is told to forget it |
+| 44 | A token of the lost history is taken by an update, by a read of other groups (155 times in one recorded run), even of a shard that has since moved there (seen once), and by a read that enters the group only in a call that moved. A client keeps a refused token until it is told to forget it |
 | 47 | An empty disk takes the epoch of an unfinished `upgrade`, or of a command other than `group add` that 0.2.0 left unfinished |
 | 51 | Data of 0.1.0 is adopted with a group struck out and the ports moved, if that group exchanged no message with the rest, and held unsharded services or few keys. Asking for `data/adopt` at every empty shard was tried, and refused an honest upgrade |
 | 65, 95 | An update that passes an id or the time to calls of over 250 ms can get `conflict` under load |
@@ -78,6 +78,7 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | | A failed backup keeps its pin for up to 10 s, so that an immediate repeat is refused. An interrupted `group remove` of 0.2.0 outlives a restore |
 | | At 4 Mbit/s between nodes, the follower of `follower-stuck-on-slow-peer` had neither failed nor become exact after 45 s (seen once) |
 | | A deployment may get no answer from a group that is apart and cannot elect again. `replace` may call a current folder out of date if only a stale machine answers |
+| | In one recorded run, two timers' blocks were stamped 2 and 5 ms before they were due. The checker's author put that down to stamps that trail the time, and nobody has checked it |
 | | Each follower of a table has its own ration of retries, and only the replica that is asked keeps a followed table's longer past |
 | | If only groups that 0.2.0 added can vouch, `group remove` of one that is down may lose a removed service's rows |
 
