@@ -30,6 +30,7 @@ class AdmissionTest {
                 @Exposed public static void put(Update cx, int key) { cx.put(NOTES, key, key); }
                 @Exposed public static void forget(Update cx, int key) { cx.delete(NOTES, key); }
                 @Exposed public static void report(Update cx, int key) { cx.put(NOTES, key, work(900_000)); }
+                @Exposed public static void glance(Update cx, int key) { cx.put(NOTES, key, work(100_000)); }
                 @Exposed public static int count(Read cx) { return cx.scan(NOTES, null, null, 10_000).size(); }
                 @Exposed public static void copy(Update cx, int rounds) { cx.put(NOTES, -1, work(rounds) + cx.call(Orders::get, 0)); }
                 @Exposed public static void order(Update cx, int keys) { for (int key = 0; key < keys; key++) { cx.send(Depots::stock, key); } }
@@ -74,6 +75,59 @@ class AdmissionTest {
         Stage stage = new Stage(JAR, 1);
 
         assertThat(burst(stage, 300)).map(report -> stage.await(report).code()).containsOnly("ok");
+    }
+
+    @Test
+    void cheapUpdatesBehindAShortBurstOfCostlyOnesAreServed() {
+        Stage stage = new Stage(JAR, 1);
+        List<Stage.Reply> replies = new ArrayList<>(burst(stage, 160));
+        stage.runFor(40);
+        IntStream.range(0, 500).forEach(key -> replies.add(stage.startUpdate(key % 3, "notes.put", key, null)));
+
+        assertThat(replies).map(reply -> stage.await(reply).code()).containsOnly("ok");
+    }
+
+    @Test
+    void aDipOfThePaceRefusesNoUpdateLate() {
+        Stage stage = new Stage(JAR, 1);
+        int leader = stage.cluster.awaitLeader(0).node();
+        List<Stage.Reply> reports = burst(stage, 1_500);
+        stage.runFor(1_100);
+        stage.cluster.machine(leader).pause();
+        stage.runFor(150);
+        stage.cluster.machine(leader).resume();
+
+        assertThat(reports).map(report -> stage.await(report).code()).containsOnly("ok", "overloaded");
+        assertThat(reports).noneMatch(report -> report.code().equals("overloaded") && report.tookMicros() > 1_000_000);
+    }
+
+    @Test
+    void aLastingFloodIsRefusedAtOnceAndTheRestServed() {
+        Stage stage = new Stage(JAR, 1);
+        List<Stage.Reply> reports = new ArrayList<>();
+        for (int key = 0; key < 6_000; key++) {
+            reports.add(stage.startUpdate(key % 3, "notes.report", key, null));
+            stage.runFor(1);
+        }
+
+        assertThat(reports).map(report -> stage.await(report).code()).containsOnly("ok", "overloaded");
+        assertThat(reports).filteredOn(report -> report.code().equals("ok")).hasSizeGreaterThan(1_100);
+        assertThat(reports).noneMatch(report -> report.code().equals("overloaded") && report.tookMicros() > 1_000_000);
+    }
+
+    /** The pace of the first second says nothing of the costly ones at the end. */
+    @Test
+    void aQueueThatWasMisjudgedEndsWithinThreeSeconds() {
+        Stage stage = new Stage(JAR, 1);
+        List<Stage.Reply> replies = new ArrayList<>();
+        IntStream.range(0, 900).forEach(key -> replies.add(stage.startUpdate(0, "notes.glance", key, null)));
+        IntStream.range(0, 800).forEach(key -> replies.add(stage.startUpdate(0, "notes.report", key, null)));
+        stage.runFor(3_000);
+
+        assertThat(replies)
+                .allMatch(Stage.Reply::hasCome)
+                .map(Stage.Reply::code)
+                .containsOnly("ok", "overloaded");
     }
 
     @Test

@@ -3,10 +3,15 @@ package dev.stillframe.core.updates.propose;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.node.Node;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Chooses the clients' updates that a leader refuses, so that the rest are served in time. Those that wait for their turn
  * and those that wait for something else are bounded apart, so that neither kind keeps the other out.
+ *
+ * <p>What an update costs is known only once it has run, so the leader's pace is a guess. It may therefore refuse only an update
+ * that is new, and only after a last chance to prove cheaper than those ahead of it.
  */
 final class Admission {
     static final Failure TOO_MANY = new Failure(Code.OVERLOADED, "the leader has more updates than it can run");
@@ -20,11 +25,23 @@ final class Admission {
     /** So it does when they would fill this many blocks like the last. Costly ones do that long before they are so many. */
     private static final int MOST_BLOCKS_BEHIND = 32;
 
-    /** A shorter backlog is only a burst. It is also the time over which the leader's pace is measured. */
+    /** A shorter backlog is only a burst. */
     private static final long OVERRUN_MICROS = 300_000;
 
-    /** How long an update may wait for its first turn, which is therefore how long an overload outlasts its cause. */
-    private static final long LONGEST_QUEUE_MICROS = 2_000_000;
+    /** The time over which the leader's pace is measured. */
+    private static final long PACE_MICROS = 200_000;
+
+    /** For how long an update is new. That is three measurements, and leaves time to refuse it within a second. */
+    private static final long NEW_MICROS = 650_000;
+
+    /** How long the updates that would be late go first. Thousands of cheap ones take no longer. */
+    private static final long LAST_CHANCE_MICROS = 100_000;
+
+    /** How long an update may be expected to wait for its first turn. */
+    private static final long EXPECTED_QUEUE_MICROS = 2_000_000;
+
+    /** How long it may wait if that proves wrong, which is therefore how long an overload can outlast its cause. */
+    private static final long LONGEST_QUEUE_MICROS = 2_700_000;
 
     /** One long run says little about the next few. */
     private static final int LEAST_JUDGED_BY_PACE = 32;
@@ -44,6 +61,15 @@ final class Admission {
     /** It belongs to whoever has the jobs. */
     private int started;
 
+    /** The updates that are having their last chance, since {@link #pacedSince}. */
+    private final Set<CallJob> late = new HashSet<>();
+
+    /** The next cut refuses those that are left. It is offered to many, which does not show that the leader has caught up. */
+    private boolean refusing;
+
+    /** When the queue was last judged. What has arrived since is new, however long a block has taken. */
+    private long judgedAt;
+
     Admission(Node node, JobQueue updates) {
         this.node = node;
         this.updates = updates;
@@ -62,13 +88,20 @@ final class Admission {
     /** After each cut, which was offered to {@code attempted} jobs and had no room for {@code leftOver} that could run. */
     void review(int attempted, int leftOver) {
         boolean overrun = leftOver >= MOST_LEFT_OVER || (attempted > 0 && leftOver > attempted * MOST_BLOCKS_BEHIND);
-        overrunSince = !overrun ? 0 : overrunSince != 0 ? overrunSince : node.now();
+        if (overrun || !refusing || leftOver == 0) {
+            overrunSince = !overrun ? 0 : overrunSince != 0 ? overrunSince : node.now();
+        }
+        refusing = false;
         if (leftOver == 0) {
             pacedSince = 0;
-        } else if (pacedSince == 0 || node.now() - pacedSince >= OVERRUN_MICROS) {
-            if (pacedSince != 0) {
-                shedLate((node.now() - pacedSince) / Math.max(1, started));
+            late.clear();
+        } else if (pacedSince == 0 || node.now() - pacedSince >= (late.isEmpty() ? PACE_MICROS : LAST_CHANCE_MICROS)) {
+            if (!late.isEmpty()) {
+                refuseLate();
+            } else if (pacedSince != 0) {
+                judge((node.now() - pacedSince) / Math.max(1, started));
             }
+            updates.bringForward(Admission::isShed);
             pacedSince = node.now();
             started = 0;
         }
@@ -77,19 +110,33 @@ final class Admission {
         }
     }
 
-    private void shedLate(long microsEach) {
+    private void judge(long microsEach) {
+        long newSince = Math.min(judgedAt, node.now() - NEW_MICROS);
+        judgedAt = node.now();
         long ahead = 0;
         for (Job job : updates.jobs()) {
             if (job instanceof CallJob call && call.awaitsFirstTurn()) {
-                long turnAt = node.now() + (ahead < LEAST_JUDGED_BY_PACE ? 0 : ahead * microsEach);
-                if (turnAt > Math.min(call.arrivedAt() + LONGEST_QUEUE_MICROS, call.deadlineAt())) {
+                long turnAt = node.now() + LAST_CHANCE_MICROS + ahead * microsEach;
+                if (node.now() - call.arrivedAt() > LONGEST_QUEUE_MICROS) {
                     call.shed(TOO_MANY);
+                } else if (call.arrivedAt() >= newSince
+                        && ahead >= LEAST_JUDGED_BY_PACE
+                        && turnAt > Math.min(call.arrivedAt() + EXPECTED_QUEUE_MICROS, call.deadlineAt())) {
+                    late.add(call);
                 } else {
                     ahead++;
                 }
             }
         }
-        updates.bringForward(Admission::isShed);
+        // They overtake none that has begun, since a claim binds only the updates behind it.
+        updates.bringForward(late::contains, job -> job instanceof CallJob call && call.awaitsFirstTurn());
+    }
+
+    private void refuseLate() {
+        late.removeIf(call -> !call.awaitsFirstTurn());
+        late.forEach(call -> call.shed(TOO_MANY));
+        refusing = !late.isEmpty();
+        late.clear();
     }
 
     private void shedWaiting() {

@@ -89,6 +89,14 @@ final class JobQueue {
         putFirst(take(unattempted, which));
     }
 
+    /** The same, but only as far as the first job that {@code yields}. */
+    void bringForward(Predicate<Job> which, Predicate<Job> yields) {
+        List<Job> before = unattempted.stream().takeWhile(yields.negate()).toList();
+        before.forEach(_ -> unattempted.removeFirst());
+        bringForward(which);
+        putFirst(before);
+    }
+
     private static int countUnstalled(Collection<Job> jobs) {
         int count = 0;
         for (Job job : jobs) {
