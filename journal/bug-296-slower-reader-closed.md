@@ -12,7 +12,7 @@ With less room in the kernel, such a reply no longer fitted there, and moved too
 
 ## Fix
 
-That fix is undone, since this bug broke what had worked. Bug 279 is open again.
+That fix is undone, since this bug broke what had worked. Bug 279 has since been fixed in another way.
 
 ## Test
 
@@ -24,4 +24,4 @@ Only the scripts, which failed before.
 
 ## Cost
 
-Bug 279.
+Bug 279, for a while.

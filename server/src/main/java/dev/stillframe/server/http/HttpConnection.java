@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.net.HalfClose;
+import dev.stillframe.server.net.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -37,6 +38,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final int MAX_STALL_S = 30;
     private static final int MAX_IDLE_S = 600;
 
+    /** What the kernel sends this soon after a write may only fill the buffer of a client that takes nothing. */
+    private static final long FILLING_MS = 1_000;
+
     private final Channel channel;
     private final RequestDecoder decoder;
     private final HttpListener.Seat seat;
@@ -56,6 +60,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean moveQueued;
     private long heldBytes;
     private long sentOfReply;
+    private long movedAtNanos = System.nanoTime();
     private long runningBytes;
     private int running;
     private int unsentReplies;
@@ -359,11 +364,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void noteProgress() {
         ChannelOutboundBuffer unsent = unsentReplies > 0 ? channel.unsafe().outboundBuffer() : null;
         long sent = unsent == null ? 0 : unsent.currentProgress();
-        if (sent != sentOfReply) {
+        if (sent != sentOfReply || (unsent != null && hasKernelSentMore())) {
             sentOfReply = sent;
+            movedAtNanos = System.nanoTime();
             stalledSeconds = 0;
             quietSeconds = 0;
         }
+    }
+
+    /** The kernel asks for more only once a third of its buffer is free, which can be over a megabyte. */
+    private boolean hasKernelSentMore() {
+        long stillMs = (System.nanoTime() - movedAtNanos) / 1_000_000;
+        return Transport.millisSinceSent(channel).orElse(Long.MAX_VALUE) < stillMs - FILLING_MS;
     }
 
     void close() {

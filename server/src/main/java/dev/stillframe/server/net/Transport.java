@@ -19,10 +19,12 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -124,6 +126,15 @@ public final class Transport {
         if (epoll) {
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeoutMs);
         }
+    }
+
+    /** How long ago the kernel last sent on some of what it holds for a connection, if it can tell and is not repeating itself. */
+    public static OptionalLong millisSinceSent(Channel channel) {
+        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            EpollTcpInfo info = socket.tcpInfo();
+            return info.retransmits() == 0 ? OptionalLong.of(info.lastDataSent()) : OptionalLong.empty();
+        }
+        return OptionalLong.empty();
     }
 
     private static final class Acceptor extends ChannelInboundHandlerAdapter {

@@ -2,6 +2,7 @@ package dev.stillframe.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.core.base.wire.HeapBytes;
@@ -13,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpRequest;
@@ -433,6 +435,28 @@ class HttpServerTest {
 
         IntStream.range(0, 20).forEach(_ -> server.sweep());
         assertThat(gauge("http_buffered_bytes")).isZero();
+    }
+
+    /** The kernel's clock is real, so here some time must pass. */
+    @Test
+    void aClientThatTakesTooLittleForTheKernelToAskForMoreHasNotStalled() throws InterruptedException {
+        assumeTrue(transport.name().equals("epoll"));
+        budget.resize(64 << 20);
+        var client = new Client();
+        client.channel.config().setAutoRead(false).setOption(ChannelOption.SO_RCVBUF, 64 << 10);
+        client.send(post("/vast", ""));
+        until(() -> gauge("http_buffered_bytes") > 1 << 20);
+
+        for (int round = 0; round < 3; round++) {
+            IntStream.range(0, 20).forEach(_ -> server.sweep());
+            assertThat(gauge("http_buffered_bytes")).isPositive();
+            Thread.sleep(1_500);
+            int wanted = client.received.length() + (256 << 10);
+            until(() -> {
+                client.channel.read();
+                return client.received.length() > wanted;
+            });
+        }
     }
 
     @Test
