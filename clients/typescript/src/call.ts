@@ -8,6 +8,8 @@ import type { Answered, Attempt, Token } from "./transport.js";
 const FIRST_PATIENCE_MS = 1_000;
 /** The most that a cluster allows by default. */
 const MAX_PATIENCE_MS = 5_000;
+/** A request gets more for its upload, as over a link this slow. A node's time begins only once it has all of it. */
+const SLOWEST_BYTES_PER_MS = 8;
 /** A retry with less time than this would only get a healthy node blamed. */
 const MIN_RETRY_MS = 20;
 /** An attempt that takes this long to fail has stalled. */
@@ -21,6 +23,7 @@ const WORTH_RETRYING: readonly Code[] = ["unavailable", "overloaded", "outcome_u
 export interface Sender {
   readonly nodes: Nodes;
   readonly pace: Pace;
+  readonly requestBytes: number;
   /** A node goes on with a request for a table that its client has given up, so to ask again would only add to its work. */
   readonly patient?: boolean;
   /** An answer that keeps arriving may take `mostMs`. */
@@ -66,7 +69,7 @@ export async function call(sender: Sender, idempotencyKey: string | undefined, d
     const maybeResent = attempt.kind === "refused" && attempt.maybeResent && !attempt.token;
     inDoubt ||= attempt.kind === "lost" ? attempt.sent : attempt.code === "outcome_unknown" || maybeResent;
     if (attempt.code === "deadline" || attempt.code === "outcome_unknown") {
-      patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS);
+      patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS + Math.floor(sender.requestBytes / SLOWEST_BYTES_PER_MS));
     }
     // Where the cluster is short of time, a retry also waits for the client's pace.
     do {

@@ -203,6 +203,7 @@ export class StillframeClient {
     return {
       nodes: this.#nodes,
       pace,
+      requestBytes: Buffer.byteLength(text ?? ""),
       send: (url, waitMs, mostMs, abandon) => {
         // The node gets less than we wait, so that its own account of a delay can still reach us.
         const allowed = { "Stillframe-Deadline-Ms": `${waitMs - Math.floor(waitMs / 10)}` };

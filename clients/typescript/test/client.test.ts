@@ -89,6 +89,18 @@ test("a call that needs more time gets it", async (t) => {
   assert.deepEqual(node.header("stillframe-deadline-ms"), ["900", "1800", "3600"]);
 });
 
+test("only a large request gets over five seconds", async (t) => {
+  for (const [length, lastMs] of [
+    [0, "4500"],
+    [1_000_000, "14400"],
+  ] as const) {
+    const late = refuse("deadline");
+    const node = await mockNode(t, [late, late, late, late, answer(1, "7")]);
+    await clientOf(node).update("cell-0", "put", "x".repeat(length), { deadlineMs: 60_000 });
+    assert.equal(node.header("stillframe-deadline-ms").at(-1), lastMs);
+  }
+});
+
 for (const code of ["rejected", "service_error", "bad_token", "bad_request", "unauthorized", "not_invented_yet"]) {
   test(`${code} is not retried`, async (t) => {
     const node = await mockNode(t, [refuse(code)]);

@@ -15,6 +15,9 @@ final class Call {
     /** The most that a cluster allows by default. */
     private static final long MAX_PATIENCE_MS = 5_000;
 
+    /** A request gets more for its upload, as over a link this slow. A node's time begins only once it has all of it. */
+    private static final long SLOWEST_BYTES_PER_MS = 8;
+
     /** A retry with less time than this would only get a healthy node blamed. */
     private static final long MIN_RETRY_MS = 20;
 
@@ -27,6 +30,8 @@ final class Call {
     /** The client's side of a call. */
     interface Sender {
         Flight send(Address node, long waitMs);
+
+        int requestBytes();
 
         /** Hears an answer or a service's refusal. */
         void heard(Address node, Token token);
@@ -85,7 +90,7 @@ final class Call {
                 stalledOn.add(node);
             }
             if (failure.code() == Code.DEADLINE || failure.code() == Code.OUTCOME_UNKNOWN) {
-                patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS);
+                patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS + sender.requestBytes() / SLOWEST_BYTES_PER_MS);
             }
             if (!failure.code().isWorthRetrying() || !backOff(failure.code())) {
                 throw exception(failure);

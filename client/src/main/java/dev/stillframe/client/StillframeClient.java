@@ -167,6 +167,11 @@ public final class StillframeClient implements AutoCloseable {
             }
 
             @Override
+            public int requestBytes() {
+                return body == null ? 0 : body.length;
+            }
+
+            @Override
             public void heard(Address node, Token seen) {
                 observe(seen);
                 if (discovery != null) {

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -247,6 +248,16 @@ class StillframeClientTest {
         assertThat(node.seen)
                 .extracting(seen -> seen.header("Stillframe-Deadline-Ms"))
                 .containsExactly("900", "1800", "3600");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 4500", "1000000, 14400"})
+    void onlyALargeRequestGetsOverFiveSeconds(int length, String lastMs) throws IOException {
+        Step late = refuse("deadline");
+        MockNode node = node(late, late, late, late, answer(1, "7"));
+        Options patient = Options.DEFAULT.withDeadline(Duration.ofMinutes(1));
+        client(node.url()).update("cell-0", "put", "x".repeat(length), Integer.class, patient);
+        assertThat(node.seen.getLast().header("Stillframe-Deadline-Ms")).isEqualTo(lastMs);
     }
 
     @ParameterizedTest
