@@ -190,6 +190,32 @@ class IdempotencyKeysTest {
         assertThat(shardsAfterASplitInto(32)).isEqualTo(32);
     }
 
+    @Test
+    void soIsAMerge() {
+        byte[] jar = TestJars.compile("""
+                @Application(name = "bank", services = Accounts.class) class Bank {}
+                @Service(name = "accounts", shards = 2) class Accounts {
+                    @Exposed public static long add(Update cx, @ShardKey String name) { return cx.newId(); }
+                }
+                """);
+        var old = new Topology(0, Version.FIRST, 1, 3, 3, new Topology(1, 3).seats());
+        stage = new Stage(jar, old, SMALL_ROOM.with(Limit.IDEMPOTENCY_MS, 20_000), HEAP_BYTES, 1);
+        List<String> ids = addToEveryAccount();
+        Topology upgraded = NextEpoch.upgrade(old);
+        stage.cluster.begin(upgraded);
+        stage.cluster.machines().forEach(machine -> machine.hear(upgraded));
+        stage.runFor(500);
+        assertThat(shardsAfterASplitInto(6)).isEqualTo(6);
+
+        int shards = shardsAfterASplitInto(1);
+
+        assertThat(addWithOneKey("'another'")).containsOnlyDigits();
+        assertThat(shards).isEqualTo(6);
+        assertThat(addToEveryAccount()).isEqualTo(ids);
+        stage.runFor(20_000);
+        assertThat(shardsAfterASplitInto(1)).isEqualTo(1);
+    }
+
     private int shardsAfterASplitInto(int shards) {
         stage.administer(0, 0, new Command.ReshardService("accounts", shards));
         stage.runFor(5_000);

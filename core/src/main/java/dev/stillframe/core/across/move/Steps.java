@@ -41,7 +41,7 @@ public final class Steps {
         void run(long after, Consumer<Edit> step, Runnable logged);
     }
 
-    /** Measures the idempotency keys of a shard that a split gives to all its heirs. Any thread may use it. */
+    /** Measures the idempotency keys of a shard that a resharding gives to all its heirs. Any thread may use it. */
     @FunctionalInterface
     public interface SharedKeys {
         long bytesOf(Rows state, String shard, int group);

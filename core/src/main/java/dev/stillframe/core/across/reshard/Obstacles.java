@@ -133,17 +133,14 @@ final class Obstacles {
     }
 
     /**
-     * A split multiplies the idempotency keys that name no shard key. With the {@code keyBytes} that the group holds, they may
+     * A split or a merge copies the idempotency keys that name no shard key, and the originals stay. With the {@code keyBytes} that the group holds, they may
      * fill three quarters of its room, which is a little less than one service may hold. This is work for a worker.
      */
     static @Nullable String oldKeys(
             Rows state, List<Shard> shards, Plan plan, Settings settings, long keyBytes, Steps.SharedKeys shared) {
-        if (plan.merges()) {
-            return null;
-        }
         long copies = shards.stream()
                 .filter(shard -> shard.group() == settings.group())
-                .mapToLong(shard -> (plan.heirsOf(shard.index()).count() - 1)
+                .mapToLong(shard -> plan.otherHeirsOf(shard.index()).count()
                         * shared.bytesOf(state, shard.name(), settings.group()))
                 .sum();
         if (copies == 0 || keyBytes + copies <= settings.heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT) / 4 * 3) {

@@ -62,6 +62,11 @@ public record Plan(String service, long id, int shards, List<Integer> holders, L
         return IntStream.iterate(index % shards, heir -> heir < shards, heir -> heir + holders.size());
     }
 
+    /** Those of them that have another name, and so need copies of its idempotency keys. */
+    IntStream otherHeirsOf(int index) {
+        return heirsOf(index).filter(heir -> heir != index);
+    }
+
     Homes appliedTo(Homes before) {
         return appliedTo(before, _ -> id);
     }

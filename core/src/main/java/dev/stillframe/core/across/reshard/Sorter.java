@@ -111,8 +111,7 @@ final class Sorter {
                 .filter(shard -> shard.name().equals(name))
                 .forEach(shard -> keys.add(new Keys(
                         row,
-                        plan.heirsOf(shard.index())
-                                .filter(heir -> heir != shard.index())
+                        plan.otherHeirsOf(shard.index())
                                 .mapToObj(heir -> next.get(heir).name())
                                 .toList(),
                         hash -> next.get(shard.service().shardOf(hash, plan.shards()))
