@@ -45,6 +45,31 @@ class OldTimersTest {
         assertThat(RowOwnerTest.split(stage)).isEqualTo("done");
     }
 
+    @Test
+    void orForAllIfAnotherVersionMayHaveKeptTheirIds() {
+        String source = """
+                @Application(name = "shop", services = Bills.class) @Service(name = "bills", shards = 2) class Bills {
+                    @Exposed public static long later(Update cx, @ShardKey String tenant) { %s }
+                    public static void expire(Update cx, @ShardKey String tenant) {}
+                }
+                """;
+        byte[] keeping = TestJars.compile(
+                source.formatted("return cx.sendAt(cx.now().plusSeconds(20), Bills::expire, tenant);"));
+        var old = new Topology(0, Version.FIRST, 2, 3, 3, new Topology(2, 3).seats());
+        var stage = new Stage(keeping, old, Limits.DEFAULTS, 256 << 20, 1);
+        stage.update(0, "bills.later", "'ann'").result();
+        Topology upgraded = NextEpoch.upgrade(old);
+        stage.cluster.begin(upgraded);
+        stage.cluster.machines().forEach(machine -> machine.hear(upgraded));
+        stage.runFor(1_000);
+        stage.cluster.deploy(TestJars.compile(source.formatted("return 0;")), 1);
+
+        assertThat(RowOwnerTest.split(stage)).contains("timers from before `stillframe upgrade`");
+
+        stage.runFor(20_000);
+        assertThat(RowOwnerTest.split(stage)).isEqualTo("done");
+    }
+
     /** Each group counts its own ids, so a merge could put a new timer before the old ones, where no search would find them. */
     @Test
     void aMergeDoesNotHideOldTimersFromALaterSplit() {

@@ -3,6 +3,8 @@ package dev.stillframe.core.across.reshard;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.group.catalog.PastReleases;
+import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.state.Rows;
 import java.util.HashMap;
@@ -20,6 +22,8 @@ final class TimerCheck {
     private final ServiceType service;
     private final List<String> shards;
     private final byte[] jar;
+    /** Whether a timer from before {@code stillframe upgrade}, which does not say, may have been set by code that kept its id. */
+    private final boolean oldIdsMayBeKept;
     /** By shard, the newest id that has passed. */
     private final Map<String, Long> passed = new HashMap<>();
 
@@ -32,8 +36,9 @@ final class TimerCheck {
                 .filter(shard -> shard.group() == group)
                 .map(Shard::name)
                 .toList();
-        this.jar = Objects.requireNonNull(
-                Jars.find(state, shards.getFirst().placement().release()));
+        Release running = shards.getFirst().placement().release();
+        this.jar = Objects.requireNonNull(Jars.find(state, running));
+        this.oldIdsMayBeKept = service.keepsTimerIds() || !PastReleases.isOnly(state, running);
     }
 
     /** Null if there is none among the timers that have been set since the last state. */
@@ -73,9 +78,9 @@ final class TimerCheck {
                 : "that were set before all its tables had a shard key";
     }
 
-    /** Whether a split may part it from the row that holds its id. Only of an old one must today's code be the judge. */
+    /** Whether a split may part it from the row that holds its id. */
     private boolean mayMissItsCancel(Timer timer) {
-        if (timer.loose() || (timer.old() && service.keepsTimerIds())) {
+        if (timer.loose() || (timer.old() && oldIdsMayBeKept)) {
             return true;
         }
         if (timer.ownerHash().isPresent()) {

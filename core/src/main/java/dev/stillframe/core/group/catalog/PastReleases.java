@@ -46,6 +46,11 @@ public final class PastReleases {
         return of(state, release).contains(release.version());
     }
 
+    /** Whether no other version of its application is known to have run, or may have. */
+    public static boolean isOnly(Rows state, Release release) {
+        return areKnown(state, release) && of(state, release).stream().allMatch(release.version()::equals);
+    }
+
     /** The versions of a release's application, oldest first. */
     static List<String> of(Rows state, Release release) {
         byte[] row = state.get(keyOf(release));
