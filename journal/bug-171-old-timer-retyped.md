@@ -18,21 +18,27 @@ other way out.
 
 A jar that had run could still have another type than the one that set the timer, which `old-timer-retyped-by-rollback` showed on real
 processes. A deployment now first makes the missing record from the last jar that had the service (`TypeRecovery`). A group keeps
-three jars. If 0.2.0 has deleted that one, nothing is left that tells the type, and any jar that has run is taken: to refuse them all
-would leave only `drop`.
+three jars.
 
-`old-timer-outlives-its-jar` shows that on real processes: the timer pays -6.08E250. It stays open. The cluster that 0.2.0 leaves has the
-timer's bytes and the hashes of the jars that ran, but not which of them had the service, so the right jar and a wrong one look alike.
+If 0.2.0 had deleted that one, any jar that had run was still taken, and the timer of `old-timer-outlives-its-jar` paid -6.08E250. The cluster
+has the hashes of the jars that ran, in order, but not which of them had the service. Now it notes the services of each that it sees
+(`PastServices`), and takes a jar only once every later one is known to lack the service. The refusal names the next jar to show. The same
+holds for a sharded service's undeclared rows, whose shard keys have no record either. A flag by which the operator vouches for a jar was
+not built, since a wrong guess would still run the timers.
 
 ## Test
 
 `UnrecordedTypesTest.aRemovedServicesMessagesKeepOutANewJar`, seen to fail without the fix. So was
-`theLastJarThatHadTheServiceSaysWhichTypeTheyHave`, with the recovery's writing edited out.
+`theLastJarThatHadTheServiceSaysWhichTypeTheyHave`, with the recovery's writing edited out, and
+`aJarThatHasRunIsTakenOnlyOnceEveryLaterOneIsKnownToLackTheService`.
 
 ## Scripts
 
-`old-timer-retyped` and `old-timer-retyped-by-rollback` pass, also with `CONTROL=1`.
+`old-timer-retyped`, `old-timer-retyped-by-rollback` and `old-timer-outlives-its-jar` pass, also with `CONTROL=1`. The last wanted the right jar
+taken at once, which nothing in the cluster can justify. It now deploys the jar that the refusal names, offers the wrong one again, and
+also checks what the timer pays.
 
 ## Cost
 
-A deployment may load two old jars first. If the service's last jar is gone, it takes two deployments to return in a new one.
+A deployment may load two old jars first. If the service's last jar is gone, it takes two deployments to return in a new one,
+and one more for each later jar that is gone too. One more row for each application that has such a service.

@@ -23,16 +23,25 @@ A group answers only if it runs the asker's release and agrees where the shards 
 receipt slips by in a move. `deploy` refuses such changes too, since they also part rows from their keys
 ([bug 256](bug-256-enum-constant-hides-rows.md)). So this is for rollbacks, and for methods that return.
 
+Those left rows in their old shards: `returning-method-hides-rows` found 2 or 3 of 12, after a rollback, and after a method had returned with
+another constructor or another `@ShardKey`. A service's `TypeHistory` now has each method's `KeyRecipe`, and `deploy` compares every jar with it,
+whichever versions lie between. A rollback may lack enum constants, which must then return as they were. A service whose tables all declare
+their shard keys is exempt, since no version can put their rows elsewhere.
+
+A method that was removed before its recipe was ever recorded counts as a new one.
+
 ## Test
 
 `ReroutedRetriesTest`: a component's constructor, a `toString` that the JDK calls and a constant, each forward and back; leaders that
 have restarted; and groups on different versions. Those five cases were seen to fail without the search. A sixth shows that a call
-which keeps its shard needs no other group, and a seventh retries after a move and a split.
+which keeps its shard needs no other group, and a seventh retries after a move and a split. All four cases of
+`ReturningShardKeysTest` were seen to fail without the comparison.
 
 ## Scripts
 
 `retry-after-component-shard-key` passed with the deployment taken and 12 rows, and now passes by the refusal. Its control passes, and so do
-`retry-after-lambda-shard-key`, `retry-after-new-shard-key` and `retry-after-rollback`.
+`retry-after-lambda-shard-key`, `retry-after-new-shard-key` and `retry-after-rollback`. `returning-method-hides-rows` passes by the
+refusals, also with `CONTROL=1`.
 
 ## Cost
 
@@ -40,3 +49,6 @@ For the life of a key after a deployment, such a method's keyed calls are parsed
 has changed needs the other group, and is `unavailable` while the groups run different versions. On a leader that no longer has a
 listed release loaded, as after a restart, each needs all the service's groups. A release that was given up halfway stays listed
 until the next deployment. Methods whose key is kept as it is typed pay nothing. It begins at `stillframe upgrade`.
+
+A rollback is refused past a change to such a constructor that 0.2.0 took, even a harmless one. A removed method's name stays bound to its
+shard key. The history has one more entry for each keyed method, in its old format.

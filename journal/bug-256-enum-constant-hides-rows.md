@@ -23,8 +23,7 @@ other, `Listing` also takes each record and enum that the constructor's argument
 
 Reads are compared like updates.
 
-A rollback is not compared, nor is a method that returns after a version without it. The comparison refuses some harmless changes, and
-that must not stand in the way of going back. Retries are safe there (bug 209).
+[Bug 209](bug-209-retry-after-component-shard-key.md) compares rollbacks too, and methods that return after a version without them.
 
 ## Test
 

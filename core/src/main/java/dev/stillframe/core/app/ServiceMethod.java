@@ -16,9 +16,7 @@ import dev.stillframe.core.sandbox.Meter;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Locale;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -37,15 +35,7 @@ public final class ServiceMethod {
     }
 
     /** What picks the shard: a component of the argument, or the whole argument if the name is empty. */
-    record Key(String component, KeyCodec codec, boolean isWhole, Map<String, Set<String>> recipes) {
-        /** Whether each argument of an earlier version gives the key that it gave. */
-        boolean isMadeAs(Key earlier) {
-            return recipes.keySet().equals(earlier.recipes.keySet())
-                    && earlier.recipes.entrySet().stream()
-                            .allMatch(part -> recipes.getOrDefault(part.getKey(), Set.of())
-                                    .containsAll(part.getValue()));
-        }
-    }
+    record Key(String component, KeyCodec codec, boolean isWhole, KeyRecipe recipe) {}
 
     private final ServiceType service;
 
@@ -90,7 +80,7 @@ public final class ServiceMethod {
                         component == null ? "" : component.getName(),
                         codecs.keyOf(keyType),
                         component == null,
-                        service.program().recipesOf(component, keyType));
+                        new KeyRecipe(service.program().recipesOf(component, keyType)));
         this.rowList = kind == Kind.UPDATE ? RowList.of(service, signature.argument()) : null;
         entry.attachment = this;
     }
@@ -197,7 +187,7 @@ public final class ServiceMethod {
 
     /** Whether a constructor may make an update's shard key anything but what the client has typed. */
     public boolean computesShardKey() {
-        return kind == Kind.UPDATE && key != null && !key.recipes().isEmpty();
+        return kind == Kind.UPDATE && key != null && !key.recipe().parts().isEmpty();
     }
 
     /** Which of so many shards an argument picks, or -1 if its key is null or the method has none. */

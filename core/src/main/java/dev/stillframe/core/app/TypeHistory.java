@@ -40,6 +40,9 @@ public final class TypeHistory {
         }
     }
 
+    /** A method's recipe is stored among the shard keys, under its name and this ending, in the place of the constants. */
+    private static final String RECIPE = " recipe";
+
     private final String application;
 
     /** For each table, argument and outcome, newest first. */
@@ -47,6 +50,9 @@ public final class TypeHistory {
 
     /** For each method of a sharded service, the newest. */
     private final SortedMap<String, ShardKey> keys = new TreeMap<>();
+
+    /** For each of those that has a shard key, the newest, with the enum constants that a rollback has taken from it. */
+    private final SortedMap<String, KeyRecipe> recipes = new TreeMap<>();
 
     private final FieldKinds kinds = new FieldKinds();
 
@@ -61,8 +67,13 @@ public final class TypeHistory {
             history.shapes.put(in.string(), in.list(TypeShape::read));
         }
         for (int left = in.count(); left > 0; left--) {
-            history.keys.put(
-                    in.string(), new ShardKey(in.string(), in.string(), in.list(_ -> in.list(Decoder::string))));
+            String name = in.string();
+            var key = new ShardKey(in.string(), in.string(), in.list(_ -> in.list(Decoder::string)));
+            if (name.endsWith(RECIPE)) {
+                history.recipes.put(name.replace(RECIPE, ""), KeyRecipe.of(key.constants()));
+            } else {
+                history.keys.put(name, key);
+            }
         }
         return history;
     }
@@ -72,8 +83,10 @@ public final class TypeHistory {
                 .list(
                         shapes.entrySet(),
                         (slot, _) -> out.string(slot.getKey()).list(slot.getValue(), TypeShape::write));
+        SortedMap<String, ShardKey> stored = new TreeMap<>(keys);
+        recipes.forEach((method, recipe) -> stored.put(method + RECIPE, new ShardKey("", "", recipe.toLists())));
         return out.list(
-                keys.entrySet(),
+                stored.entrySet(),
                 (method, _) -> out.string(method.getKey())
                         .string(method.getValue().component())
                         .string(method.getValue().layout())
@@ -99,6 +112,10 @@ public final class TypeHistory {
             if (service.isSharded()) {
                 keys.put(method.name(), ShardKey.of(method));
             }
+            ServiceMethod.Key key = method.key();
+            if (service.isSharded() && key != null) {
+                addRecipe(method.name(), key.recipe());
+            }
         }
     }
 
@@ -106,6 +123,7 @@ public final class TypeHistory {
     public void add(TypeHistory later) {
         later.shapes.forEach((slot, newest) -> add(slot, newest.stream()));
         keys.putAll(later.keys);
+        later.recipes.forEach(this::addRecipe);
     }
 
     /** What another version would get wrong in a stored row, if anything. */
@@ -132,6 +150,26 @@ public final class TypeHistory {
             }
         }
         return changed;
+    }
+
+    /** Why another version's method might not come to the rows that its namesakes have put by their shard keys, if it might not. */
+    public @Nullable String misplacing(ServiceMethod method) {
+        ShardKey old = keys.get(method.name());
+        ServiceMethod.Key key = method.key();
+        if (old == null || old.layout().isEmpty() || key == null) {
+            return null;
+        }
+        if (!ShardKey.of(method).picksAs(old)) {
+            return Upgrade.OTHER_KEY;
+        }
+        KeyRecipe recipe = recipes.get(method.name());
+        return recipe == null || recipe.includes(key.recipe()) || key.recipe().includes(recipe)
+                ? null
+                : Upgrade.OTHER_RECIPE;
+    }
+
+    private void addRecipe(String method, KeyRecipe newest) {
+        recipes.merge(method, newest, (old, _) -> old.includes(newest) ? old : newest);
     }
 
     private void add(String slot, Codec codec) {

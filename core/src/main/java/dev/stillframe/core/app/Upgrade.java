@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * a rollback may remove a handler or a callback.
  */
 final class Upgrade {
+    static final String OTHER_KEY = "has another shard key, so its calls would miss their rows";
+    static final String OTHER_RECIPE =
+            "has a constructor that makes another shard key of the same argument, or uses code that has changed,"
+                    + " so its calls might miss their rows; add a method with a new name";
+
     private static final long TRIAL_STEPS = 5_000_000;
     private static final long TRIAL_BYTES = 32 << 20;
 
@@ -95,12 +100,9 @@ final class Upgrade {
 
     private void compare(ServiceMethod old, ServiceMethod next) {
         if (old.service().isSharded() && !picksTheSameShard(old.key(), next.key())) {
-            refuse(old, "has another shard key, so its calls would miss their rows");
+            refuse(old, OTHER_KEY);
         } else if (!rollback && old.service().isSharded() && altersItsShardKeyOtherwise(old, next)) {
-            refuse(
-                    old,
-                    "has a constructor that makes another shard key of the same argument, or uses code that has changed,"
-                            + " so its calls might miss their rows; add a method with a new name");
+            refuse(old, OTHER_RECIPE);
         }
         if ((!old.isLinked() && !next.isLinked()) || (local.contains(old) && local.contains(next))) {
             return;
@@ -167,7 +169,7 @@ final class Upgrade {
     private static boolean altersItsShardKeyOtherwise(ServiceMethod old, ServiceMethod next) {
         ServiceMethod.Key before = old.key();
         ServiceMethod.Key after = next.key();
-        return before != null && after != null && !after.isMadeAs(before);
+        return before != null && after != null && !after.recipe().includes(before.recipe());
     }
 
     private boolean picksTheSameShard(ServiceMethod.@Nullable Key old, ServiceMethod.@Nullable Key next) {

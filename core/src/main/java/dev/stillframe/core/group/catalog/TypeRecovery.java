@@ -1,9 +1,12 @@
 package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -11,9 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the services that an earlier release of Stillframe has removed on record, from the last jar that had each. A group keeps
- * only a few jars, and the search ends at the first that is gone. It needs one at a time.
+ * only a few jars, and the search ends at the first that is gone and may have had one. It needs one at a time.
  */
 public final class TypeRecovery {
+    private static final int HASH_CHARS_SHOWN = 12;
+
     private final Function<Release, @Nullable Placement> load;
     private final Predicate<Release> isUnloadable;
     private final Set<String> tried = new HashSet<>();
@@ -27,6 +32,7 @@ public final class TypeRecovery {
 
     /** Goes on with the search before a release is deployed, and returns whether it is over. {@code wrote} hears if the state must be kept. */
     public boolean advance(WritableRows state, Release next, long clusterVersion, Runnable wrote) {
+        Map<String, List<String>> seen = PastServices.of(state, next);
         for (String version : PastReleases.of(state, next).reversed()) {
             var past = new Release(next.application(), version, next.spread());
             List<String> unrecorded = Leftovers.of(state).services().stream()
@@ -34,6 +40,9 @@ public final class TypeRecovery {
                     .map(Leftovers.Service::name)
                     .filter(service -> !recovered.contains(service) && PastTypes.find(state, service) == null)
                     .toList();
+            if (seen.containsKey(version) && Collections.disjoint(seen.get(version), unrecorded)) {
+                continue;
+            }
             if (unrecorded.isEmpty() || Jars.find(state, past) == null || isUnloadable.test(past)) {
                 return true;
             }
@@ -49,11 +58,37 @@ public final class TypeRecovery {
                             PastTypes.note(state, program, service, List.of(), clusterVersion);
                             recovered.add(service);
                         });
+                PastServices.note(state, code);
                 tried.add(version);
                 wrote.run();
             }
         }
         return true;
+    }
+
+    /**
+     * What the operator must do before a release can be judged as a removed service's heir, once the search is over. Null if nothing.
+     * Having run is not enough, since a later jar may have had the service with other types.
+     */
+    public static @Nullable String missingStep(Rows state, Release next, String service) {
+        if (PastTypes.find(state, service) != null) {
+            return null;
+        }
+        if (!PastReleases.includes(state, next)) {
+            return "first deploy the jar that last had the service";
+        }
+        Map<String, List<String>> seen = PastServices.of(state, next);
+        String last = PastReleases.of(state, next).reversed().stream()
+                .filter(version ->
+                        !seen.containsKey(version) || seen.get(version).contains(service))
+                .findFirst()
+                .orElse(next.version());
+        boolean recovered = seen.containsKey(last)
+                && Jars.find(state, new Release(next.application(), last, next.spread())) != null;
+        return recovered || last.equals(next.version())
+                ? null
+                : "a later jar may have had the service, so first deploy the one whose SHA-256 begins with "
+                        + last.substring(0, HASH_CHARS_SHOWN);
     }
 
     /** For when what it has written is lost. */

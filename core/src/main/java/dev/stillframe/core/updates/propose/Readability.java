@@ -18,6 +18,7 @@ import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.catalog.TypeRecovery;
 import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.group.run.Tables;
@@ -46,8 +47,8 @@ final class Readability {
     private final Homes homes;
     private final Leftovers leftovers;
 
-    /** The services that an earlier release of Stillframe has removed, unless the jar is one that has run. */
-    private final List<String> unrecorded;
+    /** The services that an earlier release of Stillframe has removed, each with the step that would put it on record. */
+    private final Map<String, String> unrecorded;
 
     private final boolean rollback;
 
@@ -69,10 +70,13 @@ final class Readability {
         this.shards = next.shards().collect(Collectors.toMap(Shard::name, shard -> shard));
         this.limits = limits;
         this.rollback = PastReleases.includes(state, next.release());
-        this.unrecorded = leftovers.services().stream()
-                .map(Leftovers.Service::name)
-                .filter(service -> !rollback && PastTypes.find(state, service) == null)
-                .toList();
+        this.unrecorded = new HashMap<>();
+        for (Leftovers.Service removed : leftovers.services()) {
+            String step = removed.dropped() ? null : TypeRecovery.missingStep(state, next.release(), removed.name());
+            if (step != null) {
+                unrecorded.put(removed.name(), step);
+            }
+        }
         this.keepsUnreadable = regime.version() >= Version.THIRD;
         this.historyOf =
                 service -> histories.computeIfAbsent(service, _ -> PastTypes.of(state, application, service, running));
@@ -189,12 +193,13 @@ final class Readability {
         ServiceMethod method = shard == null || name == null ? null : find(shard.service(), name, kind);
         if (shard != null
                 && method != null
-                && unrecorded.contains(shard.service().name())) {
+                && unrecorded.containsKey(shard.service().name())) {
             refuse(
                     shard,
                     method + ": cannot read a message",
-                    "no record says which type it has; first deploy the jar that"
-                            + " last had the service, or `stillframe drop " + shard.service() + "`");
+                    "no record says which type it has; "
+                            + unrecorded.get(shard.service().name()) + ", or `stillframe drop " + shard.service()
+                            + "`");
         } else if (shard != null && method != null) {
             judgeTypes(
                     shard,

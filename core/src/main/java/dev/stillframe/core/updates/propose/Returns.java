@@ -1,6 +1,7 @@
 package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.across.message.MergedQueues;
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -11,6 +12,7 @@ import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.catalog.TypeRecovery;
 import dev.stillframe.core.group.state.Rows;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +59,10 @@ final class Returns {
         boolean findsRows = leftovers.tablesFoundBy(next).stream()
                 .anyMatch(table -> table.service().equals(service.name()));
         if (service.isSharded() && (kept || findsRows)) {
-            checkShardKeys(service, kept && findsRows && history == null);
+            checkShardKeys(service, kept && findsRows);
+        }
+        if (service.isSharded() && (kept || catalog.service(service.name()) != null)) {
+            checkPlacing(service);
         }
         checkShardNumbers(service);
         if (!kept && catalog.service(service.name()) == null) {
@@ -86,17 +91,37 @@ final class Returns {
                 : rollback || (deployed != null && catalog.placements().size() == 1);
     }
 
-    private void checkShardKeys(ServiceType service, boolean unrecorded) {
+    private void checkShardKeys(ServiceType service, boolean returnsToRows) {
+        String step = returnsToRows ? TypeRecovery.missingStep(state, next.release(), service.name()) : null;
         // Rows that say whose they are get tried one by one.
-        if (unrecorded && !rollback && service.tables().stream().anyMatch(table -> table.owner() == null)) {
-            obstacles.add(service + ": has rows from an earlier version, which left no record of its shard keys;"
-                    + " first deploy the jar that last had the service, " + orDrop(service));
+        if (step != null && service.tables().stream().anyMatch(table -> table.owner() == null)) {
+            obstacles.add(service + ": has rows from an earlier version, which left no record of its shard keys; "
+                    + step + ", " + orDrop(service));
         }
-        PastTypes.of(state, next.release().application(), service.name(), deployed == null ? null : deployed.program())
+        historyOf(service)
                 .withOtherShardKeys(service)
                 .forEach(method -> obstacles.add(method + ": has another shard key than in the version that left its"
                         + " rows and messages, so its calls would miss them; keep that key, or first `stillframe drop`"
                         + " what is left"));
+    }
+
+    /** Unless its table says whose it is, a row lies where the shard key of the version that put it has led. */
+    private void checkPlacing(ServiceType service) {
+        if (service.tables().stream().allMatch(table -> table.owner() != null)) {
+            return;
+        }
+        TypeHistory history = historyOf(service);
+        for (ServiceMethod method : service.methods()) {
+            String reason = history.misplacing(method);
+            if (reason != null) {
+                obstacles.add(method + ": " + reason);
+            }
+        }
+    }
+
+    private TypeHistory historyOf(ServiceType service) {
+        return PastTypes.of(
+                state, next.release().application(), service.name(), deployed == null ? null : deployed.program());
     }
 
     /** A resharding demands this of the version that runs then, and every other is as likely to count on the old shards. */

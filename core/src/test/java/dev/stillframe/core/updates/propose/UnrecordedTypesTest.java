@@ -29,6 +29,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What earlier releases of Stillframe removed has no record of its types, and is still not misread. */
 class UnrecordedTypesTest {
@@ -119,6 +120,56 @@ class UnrecordedTypesTest {
 
         assertThat(obstacles(older, letter)).singleElement().asString().contains("from Integer to Double");
         assertThat(obstacles(writer, letter)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aJarThatHasRunIsTakenOnlyOnceEveryLaterOneIsKnownToLackTheService(int clusterVersion)
+            throws InvalidApplication {
+        byte[] doubles = jarOf("int id", "Double");
+        byte[] integers = jarOf("int id", "Integer");
+        byte[] without = TestJars.compile("""
+                @Application(name = "bank", services = Shop.class) @Service(name = "shop") class Shop {}
+                """);
+        for (byte[] ran : List.of(doubles, integers, without)) {
+            Release release = placementOf(ran).release();
+            state.put(Deployment.key(), Deployment.of(null).with(release).toBytes());
+            PastReleases.retireFor(state, release);
+        }
+        state.delete(Deployment.key());
+        Placement writer = placementOf(integers);
+        new Leftovers(List.of(), List.of(Leftovers.Service.of(writer.shards().toList()))).store(state);
+        byte[] cents = shardOf(writer).service().method("pay").argument().toBytes(500);
+        var letter = new Letter("bank", "pay", cents, null, new byte[0], null);
+
+        for (byte[] jar : List.of(doubles, integers)) {
+            assertThat(offer(jar, letter, clusterVersion))
+                    .singleElement()
+                    .asString()
+                    .contains(hashOf(without));
+        }
+        assertThat(offer(without, letter, clusterVersion)).isEmpty();
+        assertThat(offer(doubles, letter, clusterVersion))
+                .singleElement()
+                .asString()
+                .contains(hashOf(integers));
+        assertThat(offer(integers, letter, clusterVersion)).isEmpty();
+        assertThat(offer(doubles, letter, clusterVersion)).isNotEmpty();
+    }
+
+    /** The group has only this jar, and only for the while. */
+    private List<String> offer(byte[] jar, Letter letter, int clusterVersion) throws InvalidApplication {
+        Placement next = placementOf(jar);
+        Jars.store(state, next.release(), jar, false);
+        assertThat(new TypeRecovery(_ -> next, _ -> false).advance(state, next.release(), clusterVersion, () -> {}))
+                .isTrue();
+        List<String> obstacles = obstacles(next, letter);
+        Jars.remove(state, next.release());
+        return obstacles;
+    }
+
+    private static String hashOf(byte[] jar) {
+        return Release.versionOf(jar).substring(0, 12);
     }
 
     private static Entry rowWith(String type, String value) throws InvalidApplication {

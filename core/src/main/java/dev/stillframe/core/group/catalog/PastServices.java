@@ -1,0 +1,51 @@
+package dev.stillframe.core.group.catalog;
+
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The services of those {@link PastReleases} whose jars a {@link TypeRecovery} has seen. It is one row for each application. */
+final class PastServices {
+    private PastServices() {}
+
+    /** By version. */
+    static SortedMap<String, List<String>> of(Rows state, Release release) {
+        SortedMap<String, List<String>> all = new TreeMap<>();
+        byte[] row = state.get(keyOf(release));
+        if (row != null) {
+            var in = new Decoder(row);
+            for (int left = in.count(); left > 0; left--) {
+                all.put(in.string(), in.list(Decoder::string));
+            }
+        }
+        return all;
+    }
+
+    static void note(WritableRows state, Placement past) {
+        Release release = past.release();
+        SortedMap<String, List<String>> all = of(state, release);
+        all.keySet().retainAll(PastReleases.of(state, release));
+        all.put(
+                release.version(),
+                past.program().services().stream().map(ServiceType::name).toList());
+        Encoder row = new Encoder()
+                .list(
+                        all.entrySet(),
+                        (each, out) -> out.string(each.getKey()).list(each.getValue(), (name, _) -> out.string(name)));
+        state.put(keyOf(release), row.toBytes());
+    }
+
+    private static byte[] keyOf(Release release) {
+        return StateKeys.Space.PAST_RELEASES
+                .key()
+                .string(release.application())
+                .u8(16)
+                .toBytes();
+    }
+}

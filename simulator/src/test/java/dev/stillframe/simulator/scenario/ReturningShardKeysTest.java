@@ -1,0 +1,72 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stillframe.core.app.TestJars;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No version looks for rows in other shards than a method of that name has put them in, whichever versions lie between. */
+class ReturningShardKeysTest {
+    private static final String KEPT = "(@ShardKey String office, String name) {}";
+    private static final String LOWERED =
+            "(@ShardKey String office, String name) { Account { office = office.toLowerCase(Locale.ROOT); } }";
+    private static final String BY_NAME = "(String office, @ShardKey String name) {}";
+
+    @ParameterizedTest
+    @ValueSource(strings = {LOWERED, BY_NAME})
+    void aMethodCannotReturnWithAnother(String changed) {
+        var stage = new Stage(jar("open", KEPT, ""), 2);
+        stage.cluster.deploy(jar("idle", KEPT, ""), 1);
+
+        assertRefused(stage, jar("open", changed, ""));
+        stage.cluster.deploy(jar("reopen", changed, ""), 1);
+        stage.cluster.deploy(jar("open", KEPT + " record Spare() {}", ""), 1);
+    }
+
+    /** Tables that say whose their rows are let such a history come about, as release 0.2.0 did. */
+    @Test
+    void norMayARollbackHaveAnother() {
+        var stage = new Stage(jar("open", KEPT, ""), 2);
+        stage.cluster.deploy(jar("idle", KEPT, ""), 1);
+        stage.cluster.deploy(jar("open", LOWERED, ".shardedByKey()"), 1);
+        stage.cluster.deploy(jar("open", LOWERED, ""), 1);
+
+        assertRefused(stage, jar("open", KEPT, ""));
+        stage.cluster.deploy(jar("idle", KEPT, ""), 1);
+        assertRefused(stage, jar("open", KEPT, ""));
+        stage.cluster.deploy(jar("open", LOWERED, ""), 1);
+    }
+
+    @Test
+    void aRollbackMayLackAConstantWhichMustThenReturnAsItWas() {
+        var stage = new Stage(withBranches("A(\"a\")"), 2);
+        stage.cluster.deploy(withBranches("A(\"a\"), B(\"b\")"), 1);
+        stage.cluster.deploy(withBranches("A(\"a\")"), 1);
+
+        assertRefused(stage, withBranches("A(\"a\"), B(\"c\")"));
+        stage.cluster.deploy(withBranches("A(\"a\"), B(\"b\"), C(\"c\")"), 1);
+    }
+
+    private static void assertRefused(Stage stage, byte[] jar) {
+        assertThatThrownBy(() -> stage.cluster.deploy(jar, 1)).hasMessageContainingAll("bank.open", "shard key");
+    }
+
+    private static byte[] withBranches(String constants) {
+        return jar("open", """
+                (@ShardKey String office, Branch branch, String name) { Account { office = branch.office; } }
+                enum Branch { %s; final String office; Branch(String office) { this.office = office; } }
+                """.formatted(constants), "");
+    }
+
+    private static byte[] jar(String method, String account, String declaration) {
+        return TestJars.compile("""
+                record Account%s
+                @Application(name = "bank", services = Bank.class) @Service(name = "bank", shards = 4) class Bank {
+                    static final Table<String, Integer> ALL = Table.of("all", String.class, Integer.class)%s;
+                    @Exposed public static void %s(Update cx, Account account) { cx.put(ALL, account.name(), 0); }
+                }
+                """.formatted(account, declaration, method));
+    }
+}
