@@ -21,8 +21,17 @@ records and into scans. If every read fixes one part of the key to the method's 
 with a `get`, a `scanPrefix`, a scan between two keys that begin with the shard key, and one from a number to the next.
 
 A table that declares nothing, and that some code reads beyond its shard key, is not checked. That code can find a row in any shard,
-so the rows may be meant to lie where they are put, as an index's are, and a refusal would break right programs. Nor is one that is
-passed around. [Bug 264](bug-264-keyed-reads-not-traced.md) follows helpers and lambdas.
+so the rows may be meant to lie where they are put, as an index's are, and a refusal would break right programs.
+[Bug 264](bug-264-keyed-reads-not-traced.md) follows helpers and lambdas.
+
+About 250 of 1,000 rows were still found if the table was passed to a helper, read in an instance method, or keyed through a second
+constructor. The search now follows a table into static methods and lambdas, for each call apart. It takes a read out of an instance method
+unless the JDK may call that, and follows a key through three constructors or static methods. An update with no shard key was suspected too,
+but its `put` was already refused.
+
+It stays open for a table that is held in an object or a collection, and for a key that is computed, as by `Math.abs(id)`:
+`held-table-misplaces-rows` finds 233 and 275 rows. Whether such a read can find a row is undecidable in general, and refusing in doubt broke
+right programs (bug 180). Declaring the table covers them.
 
 ## Test
 
@@ -31,12 +40,13 @@ passed around. [Bug 264](bug-264-keyed-reads-not-traced.md) follows helpers and 
 `ScannedRowsTest.aRowThatNoScanCouldFindIsRefused` were seen to fail before `KeyTracer`, and twelve more must not be refused. Two tests of
 `RowOwnerTest` store stray rows on purpose, so their program has gained an open scan. For declared tables, the scenarios in
 `RowOwnerTest` were seen to fail with the planted bugs "An update may put the rows of other keys in its shard" and "An update with
-no shard key may put any row".
+no shard key may put any row". The six cases of `IndirectReadsTest.aRowThatNoneCouldFindIsRefused` were seen to fail without the last fix, and
+sixteen more must not be refused.
 
 ## Scripts
 
 `bulk-load-misplaces-rows` failed with declarations alone, and now passes by a refusal that names the table. It has no control.
-`scanned-table-misplaces-rows` passes by the same refusal.
+`scanned-table-misplaces-rows` passes by the same refusal, and so does `passed-table-misplaces-rows`, also with `CONTROL=1`.
 
 ## Cost
 

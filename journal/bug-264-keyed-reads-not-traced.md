@@ -16,8 +16,7 @@ or a plain `get` in a method that had a namesake in another class.
 It takes each read out through the static methods and lambdas that lead to it, to every service method that does. A range that ends at
 the next key with zeroes, empty strings or least values after it is taken for one owner's.
 
-Still not checked is a table that is passed around or read in an instance method, or whose key is made by a second constructor. Declaring
-the table covers those.
+[Bug 6](bug-006-put-in-wrong-shard.md) has since added tables that are passed around, instance methods and second constructors.
 
 ## Test
 

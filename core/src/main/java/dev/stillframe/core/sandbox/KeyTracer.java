@@ -1,20 +1,22 @@
 package dev.stillframe.core.sandbox;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.Interpreter;
@@ -27,6 +29,10 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
     /** Stands for a whole key, among the places of a key's components. */
     static final int WHOLE = -1;
 
+    /** Through how many constructors and static methods the making of a key is followed. */
+    private static final int MOST_MAKERS = 3;
+
+    private static final Argument THIS = new Argument(0, "");
     private static final Set<Object> LEAST = Set.of("", Integer.MIN_VALUE, Long.MIN_VALUE);
     private static final Set<String> BOXES = Set.of("Boolean", "Byte", "Character", "Short", "Integer", "Long");
 
@@ -40,18 +46,32 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
 
     sealed interface Source {}
 
-    /** @param accessor the method of the parameter that gives the value, or empty if that is the parameter itself */
+    /**
+     * @param parameter counts {@code this} too
+     * @param accessor the method of the parameter that gives the value, or empty if that is the parameter itself
+     */
     record Argument(int parameter, String accessor) implements Source {}
 
     private record Successor(Argument of) implements Source {}
 
-    /** What one instruction gives: a constant, a static field, or a new object or array. */
+    /** What one instruction gives: a constant, a table, or a new object or array. */
     private record Pushed(AbstractInsnNode by) implements Source {}
+
+    private record Maker(String owner, String name, String descriptor, int depth) {}
+
+    /** A call or a lambda, and which of its operands a value is. */
+    record Use(AbstractInsnNode call, int operand) {}
 
     private final SourceInterpreter sizes = new SourceInterpreter();
     private final Classes classes;
-    private final boolean isStatic;
+    private final MethodNode method;
+    private final int makers;
     private int parameters;
+
+    /** The variable of each parameter that is a table. */
+    private final Map<Integer, Integer> tableSlots = new HashMap<>();
+
+    private final Map<AbstractInsnNode, Traced> returned = new HashMap<>();
 
     /** The operands of each call or lambda, as the last and so the least certain visit found them. */
     private final Map<AbstractInsnNode, List<Traced>> calls = new HashMap<>();
@@ -59,32 +79,51 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
     /** For a record or an array that is made here, its first parts. */
     private final Map<Source, List<Traced>> parts = new HashMap<>();
 
+    /** The parts of the record that each makes, in terms of its parameters. The tracers of those share it. */
+    private final Map<Maker, List<Traced>> made;
+
     /** What has been put in a variable, or has met another value. */
     private final Set<Source> escaped = new HashSet<>();
 
     KeyTracer(Classes classes, ClassNode type, MethodNode method) {
+        this(classes, type, method, 0, new HashMap<>());
+    }
+
+    private KeyTracer(Classes classes, ClassNode type, MethodNode method, int makers, Map<Maker, List<Traced>> made) {
         super(Opcodes.ASM9);
         this.classes = classes;
-        this.isStatic = Bytecode.has(method.access, Opcodes.ACC_STATIC);
+        this.method = method;
+        this.makers = makers;
+        this.made = made;
         try {
             new Analyzer<>(this).analyze(type.name, method);
         } catch (AnalyzerException _) {
             calls.clear();
+            parts.clear();
         }
     }
 
-    /** The call of an instance method whose first argument is this field's value, if that goes nowhere else. */
+    /** What takes the table that an instruction pushes, if that goes nowhere else. */
     @Nullable
-    MethodInsnNode callThatTakes(FieldInsnNode field) {
-        var value = new Pushed(field);
-        List<AbstractInsnNode> takers = calls.entrySet().stream()
-                .filter(call -> call.getValue().size() > 1
-                        && value.equals(call.getValue().get(1).source()))
-                .map(Map.Entry::getKey)
+    Use useOf(AbstractInsnNode push) {
+        var value = new Pushed(push);
+        List<Use> uses = calls.entrySet().stream()
+                .flatMap(call -> IntStream.range(0, call.getValue().size())
+                        .filter(place -> value.equals(call.getValue().get(place).source()))
+                        .mapToObj(place -> new Use(call.getKey(), place)))
                 .toList();
-        return takers.size() == 1 && !escaped.contains(value) && takers.getFirst() instanceof MethodInsnNode call
-                ? call
-                : null;
+        return uses.size() == 1 && !escaped.contains(value) ? uses.getFirst() : null;
+    }
+
+    /** The instructions that push a parameter. Null unless it is declared as a table. */
+    @Nullable
+    List<AbstractInsnNode> loadsOfTable(int parameter) {
+        Integer slot = tableSlots.get(parameter);
+        return slot == null
+                ? null
+                : Arrays.stream(method.instructions.toArray())
+                        .filter(each -> each.getOpcode() == Opcodes.ALOAD && ((VarInsnNode) each).var == slot)
+                        .toList();
     }
 
     /** For a read of a table, the parts that every key which it can find has in common with the parameters. */
@@ -122,12 +161,23 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
             Traced given = operands.get(argument.parameter());
             if (part == WHOLE && argument.accessor().isEmpty()) {
                 fixed.putAll(partsOf(given));
-            } else if (given.source() instanceof Argument own
-                    && (own.accessor().isEmpty() || argument.accessor().isEmpty())) {
-                fixed.put(part, new Argument(own.parameter(), own.accessor() + argument.accessor()));
+            } else if (inCaller(argument, given).source() instanceof Argument own) {
+                fixed.put(part, own);
             }
         });
         return fixed;
+    }
+
+    /** What a callee's parameter, or its accessor, stands for in the method that has given it a value. */
+    private static Traced inCaller(Argument argument, Traced given) {
+        if (argument.accessor().isEmpty()) {
+            return given;
+        }
+        return new Traced(
+                1,
+                given.source() instanceof Argument own && own.accessor().isEmpty()
+                        ? new Argument(own.parameter(), argument.accessor())
+                        : null);
     }
 
     private Map<Integer, Argument> partsOf(Traced key) {
@@ -171,7 +221,10 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
 
     @Override
     public Traced newParameterValue(boolean isInstanceMethod, int local, Type type) {
-        return new Traced(type.getSize(), isStatic ? new Argument(parameters++, "") : null);
+        if (type.getDescriptor().equals(KeyedLookups.TABLE_TYPE)) {
+            tableSlots.put(parameters, local);
+        }
+        return new Traced(type.getSize(), new Argument(parameters++, ""));
     }
 
     @Override
@@ -181,6 +234,12 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
 
     @Override
     public Traced copyOperation(AbstractInsnNode instruction, Traced value) {
+        if (instruction.getOpcode() == Opcodes.ALOAD
+                && value.source() instanceof Argument argument
+                && argument.accessor().isEmpty()
+                && tableSlots.containsKey(argument.parameter())) {
+            return new Traced(1, new Pushed(instruction));
+        }
         boolean inTheMaking = instruction.getOpcode() == Opcodes.DUP
                 && value.source() instanceof Pushed pushed
                 && pushed.by().getOpcode() == Opcodes.ANEWARRAY;
@@ -208,8 +267,8 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
 
     @Override
     public Traced ternaryOperation(AbstractInsnNode instruction, Traced array, Traced index, Traced item) {
-        if (array.source() instanceof Pushed made && is(index, Opcodes.ICONST_0)) {
-            parts.put(made, List.of(item));
+        if (array.source() instanceof Pushed created && is(index, Opcodes.ICONST_0)) {
+            parts.put(created, List.of(item));
         }
         return new Traced(1, null);
     }
@@ -222,8 +281,16 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
             return new Traced(size, null);
         }
         Source first = operands.isEmpty() ? null : operands.getFirst().source();
-        if (first instanceof Pushed && keepsItsArguments(call)) {
-            parts.put(first, List.copyOf(operands.subList(1, operands.size())));
+        if (first != null && call.name.equals("<init>")) {
+            parts.put(
+                    first,
+                    keepsItsArguments(call)
+                            ? List.copyOf(operands.subList(1, operands.size()))
+                            : partsMadeBy(call, operands));
+        } else if (call.getOpcode() == Opcodes.INVOKESTATIC
+                && isRecord(Type.getReturnType(call.desc).getInternalName())) {
+            parts.put(new Pushed(call), partsMadeBy(call, operands));
+            return new Traced(size, new Pushed(call));
         }
         if (isBoxing(call)) {
             return new Traced(size, first instanceof Pushed ? null : first);
@@ -238,7 +305,9 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
     }
 
     @Override
-    public void returnOperation(AbstractInsnNode instruction, Traced value, Traced expected) {}
+    public void returnOperation(AbstractInsnNode instruction, Traced value, Traced expected) {
+        returned.put(instruction, value);
+    }
 
     @Override
     public Traced merge(Traced first, Traced second) {
@@ -256,8 +325,48 @@ final class KeyTracer extends Interpreter<KeyTracer.Traced> {
         }
     }
 
+    /** Those of the record that a second constructor makes, or that a static method makes and returns. */
+    private List<Traced> partsMadeBy(MethodInsnNode call, List<? extends Traced> operands) {
+        boolean constructs = call.name.equals("<init>");
+        ClassNode owner = classes.get(call.owner);
+        if (owner == null || makers == MOST_MAKERS || (constructs && !isRecord(call.owner))) {
+            return List.of();
+        }
+        var maker = new Maker(call.owner, call.name, call.desc, makers + 1);
+        List<Traced> inCallee = made.get(maker);
+        if (inCallee == null) {
+            inCallee = owner.methods.stream()
+                    .filter(callee -> callee.name.equals(call.name) && callee.desc.equals(call.desc))
+                    .findAny()
+                    .map(callee -> new KeyTracer(classes, owner, callee, maker.depth(), made).partsMade(constructs))
+                    .orElse(List.of());
+            made.put(maker, inCallee);
+        }
+        return inCallee.stream()
+                .map(part -> switch (part.source()) {
+                    case Argument argument -> inCaller(argument, operands.get(argument.parameter()));
+                    case Pushed _ when isLeast(part) -> part;
+                    case null, default -> new Traced(part.size(), null);
+                })
+                .toList();
+    }
+
+    private List<Traced> partsMade(boolean constructs) {
+        if (constructs) {
+            return parts.getOrDefault(THIS, List.of());
+        }
+        return returned.size() == 1
+                ? parts.getOrDefault(returned.values().iterator().next().source(), List.of())
+                : List.of();
+    }
+
+    private boolean isRecord(String name) {
+        ClassNode type = classes.get(name);
+        return type != null && type.recordComponents != null;
+    }
+
     private boolean keepsItsArguments(MethodInsnNode call) {
-        ClassNode record = call.name.equals("<init>") ? classes.get(call.owner) : null;
+        ClassNode record = classes.get(call.owner);
         return record != null
                 && !Records.altersArguments(record)
                 && Records.canonicalConstructor(record).anyMatch(constructor -> constructor.desc.equals(call.desc));
