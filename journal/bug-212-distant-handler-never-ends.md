@@ -17,18 +17,26 @@ A try after one that ran out of time starts all of that one's calls at once, at 
 the handler ends or reaches the count. These guesses have a budget of their own, and their refusals are ignored. One is charged and
 counted only when the handler makes that very call.
 
-A handler whose calls take other arguments in each try, such as the time, gains nothing. If it never fits, its queue still waits, and
-`status` says so.
+A handler that passed the time to its calls gained nothing. Now, once a try's guesses were wrong, the next tries keep its time. That lies
+between the message's arrival and its commit, as the manual says. It is given up if another update of the shard is told a later one, or
+if a try gets nowhere, as in an outage.
+
+So it stays open for a handler whose shard's other updates keep asking for the time (`overtaken-handler-never-ends`), or whose arguments
+change for another reason. Its queue waits, and `status` says so. To end it, its shard's time would have to go back, other updates would have
+to wait for it, or a passing load would have to fail it, which was bug 175.
 
 ## Test
 
 `DistantHandlersTest`, whose three cases were seen to fail before the fix. The test of bug 175 asserted that its handler was still
-waiting when the slow blocks ended. It now asserts that the handler has run by then.
+waiting when the slow blocks ended. It now asserts that the handler has run by then. Seven cases of `TimedHandlersTest` were
+seen to fail before the time was kept, and the other three if it is kept past an update that commits between two tries.
 
 ## Scripts
 
 `distant-handler-never-ends` and `busy-group-fails-handler` pass, also with `CONTROL=1`. `handler-never-ends` still passes.
+`timed-handler-never-ends` passes too, also with `CONTROL=1`.
 
 ## Cost
 
-A burst of reads, at most once for each try that used all its time. The leader holds the calls' arguments between tries.
+A burst of reads, at most once for each try that used all its time. The leader holds the calls' arguments between tries. Such a handler's
+`cx.now()` may be several tries older than what its calls read.

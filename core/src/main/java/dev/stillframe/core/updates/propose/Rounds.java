@@ -10,28 +10,53 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The calls of one try, in rounds, each started after the answers to the last. A try that follows one which ran out of time
- * starts all of that one's calls at once, as guesses, and so gets further however long a round takes.
+ * starts all of that one's calls at once, as guesses, and so gets further however long a round takes. If the guesses
+ * were wrong, the calls may hold {@code cx.now()}, so later tries keep the time too.
  */
 final class Rounds {
     private static final int NONE = -1;
 
-    /** The calls of a try that ran out of time, each with its round, and the bytes that they hold. */
-    record Path(Catalog catalog, Map<Question, Integer> rounds, long bytes) {}
+    /**
+     * The calls of a try that ran out of time, each with its round, and the bytes that they hold.
+     *
+     * @param timeMicros the time that it was told, if the next try should keep that
+     */
+    record Path(Catalog catalog, Map<Question, Integer> rounds, long bytes, OptionalLong timeMicros) {
+        Path untimed() {
+            return new Path(catalog, rounds, bytes, OptionalLong.empty());
+        }
+    }
 
     private final Catalog catalog;
     private final @Nullable Path earlier;
+    private final long timeMicros;
     private final List<List<Question>> rounds = new ArrayList<>();
 
     /** The earlier round of the last guess that this run has used. */
     private int repeating = NONE;
 
-    Rounds(Catalog catalog, @Nullable Path earlier) {
+    Rounds(Catalog catalog, @Nullable Path earlier, long frameTimeMicros) {
         this.catalog = catalog;
         this.earlier = earlier != null && earlier.catalog() == catalog ? earlier : null;
+        this.timeMicros = Math.min(frameTimeMicros, keptTime().orElse(frameTimeMicros));
+    }
+
+    /** What {@code cx.now()} gives in this try. */
+    long timeMicros() {
+        return timeMicros;
+    }
+
+    boolean keepsTime() {
+        return keptTime().isPresent();
+    }
+
+    private OptionalLong keptTime() {
+        return earlier == null ? OptionalLong.empty() : earlier.timeMicros();
     }
 
     int count() {
@@ -79,6 +104,10 @@ final class Rounds {
                 bytes += Range.ROW_OVERHEAD_BYTES + HeapBytes.of(question.argument().length);
             }
         }
-        return new Path(catalog, all, bytes);
+        boolean strayed = earlier != null
+                && !all.keySet().containsAll(earlier.rounds().keySet())
+                && !earlier.rounds().keySet().containsAll(all.keySet());
+        return new Path(
+                catalog, all, bytes, strayed || keepsTime() ? OptionalLong.of(timeMicros) : OptionalLong.empty());
     }
 }

@@ -100,10 +100,10 @@ final class Trial implements Answers {
         @Nullable
         Failure refusal;
 
-        Try(long frame, long timeMicros, Budget budget, Catalog catalog, Rounds rounds) {
-            this.rounds = rounds;
+        Try(long frame, long frameTimeMicros, Budget budget, Catalog catalog, Rounds.@Nullable Path earlier) {
+            this.rounds = new Rounds(catalog, earlier, frameTimeMicros);
             this.catalog = catalog;
-            this.timeMicros = timeMicros;
+            this.timeMicros = rounds.timeMicros();
             this.frame = frame;
             this.budget = budget;
         }
@@ -185,7 +185,10 @@ final class Trial implements Answers {
     /** The calls that another trial of this update should guess, after this refusal. */
     Rounds.@Nullable Path pathAfter(Failure refusal) {
         boolean timedOut = refusal.code() == Code.DEADLINE || node.now() >= deadlineAt;
-        return timedOut && current != null ? current.rounds.path() : null;
+        Rounds.Path path = timedOut && current != null ? current.rounds.path() : null;
+        // A time is kept only while the tries get on, and not through an outage.
+        boolean stuck = rounds() <= 1 && node.now() - begunAt >= node.limits().micros(Limit.HOLD_MS);
+        return path != null && stuck ? path.untimed() : path;
     }
 
     long heldBytes() {
@@ -355,9 +358,11 @@ final class Trial implements Answers {
 
     private @Nullable Ready run(Cut cut, Task.Maker maker) throws Refusal {
         // Tries of one frame may commit in any order, so they share its time, until their shard has seen a later one.
-        String shard = maker.subject().shard();
         boolean overtaken =
-                current != null && leading.recentWrites().hasToldLater(shard, current.frame, current.timeMicros);
+                current != null && isOvertaken(current, maker.subject().shard());
+        if (overtaken && earlier != null) {
+            earlier = earlier.untimed();
+        }
         long time =
                 Math.max(earliestMicros, current == null || overtaken ? cut.timeAt(cut.stamp()) : current.timeMicros);
         Ran ran = execute(cut, maker, time);
@@ -394,6 +399,12 @@ final class Trial implements Answers {
             return null;
         }
         return unlessClaimed(cut, execution, time, at);
+    }
+
+    /** A time that was kept from an earlier try is older than the frame. */
+    private boolean isOvertaken(Try attempt, String shard) {
+        long since = attempt.rounds.keepsTime() ? RecentWrites.NO_FRAME : attempt.frame;
+        return leading.recentWrites().hasToldLater(shard, since, attempt.timeMicros);
     }
 
     /**
@@ -501,7 +512,7 @@ final class Trial implements Answers {
 
     private Try begin(Cut cut, long frame) {
         Catalog catalog = cut.run().catalog();
-        current = new Try(frame, cut.timeAt(frame), Budget.of(node.limits()), catalog, new Rounds(catalog, earlier));
+        current = new Try(frame, cut.timeAt(frame), Budget.of(node.limits()), catalog, earlier);
         begunAt = node.now();
         cut.wantSeal(frame);
         return current;
