@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * for which that could be wrong: if the value is gone; if it has left its place, and the new record has taken no other's; or
  * if the new record has taken it over, while the old one lives on elsewhere. A stored record that lacks the field may have been
  * made by an earlier run, so the value is in doubt too if one is brought to the place that it has left, or anywhere if it is gone. For
- * the same reason it is in doubt once the run has read it, and made a record of its type in a new place outside its row, or
- * in a message or anywhere in another table while it leaves that row alone.
+ * the same reason it is in doubt once the run has read it, and made a record of its type in a new place outside its row or in a
+ * message. So it is if that is in another table, or in a row that the run has not read, unless the value has moved as it is.
  */
 public final class HiddenValues {
     private record Value(Class<?> record, int tag, ByteBuffer bytes) {}
@@ -68,10 +68,16 @@ public final class HiddenValues {
 
     private final Map<Class<?>, Set<String>> madeIn = new HashMap<>();
 
-    /** As {@link #besideAllMade}, but without messages, whose records count as made in a table with no name. */
-    private final Map<Class<?>, Set<Value>> besideAllStored = new HashMap<>();
+    /** As {@link #justMade}, for the records that have taken another's place. */
+    private final Set<Class<?>> justPlaced = new HashSet<>();
 
+    /** As {@link #besideAllMade}, for the records that have taken a place in a row which the run had not seen. */
+    private final Map<Class<?>, Set<Value>> besideAllUnseen = new HashMap<>();
+
+    /** Empty for a message. */
     private String writtenTable = "";
+
+    private boolean writtenRowSeen;
 
     /** Notes a row that the run has read. */
     public void read(String table, Codec codec, byte[] row) {
@@ -81,9 +87,14 @@ public final class HiddenValues {
                 value -> read.computeIfAbsent(value, _ -> new HashSet<>()).add(table));
     }
 
-    /** Notes where the next value is stored. */
-    public void writesTo(String table) {
+    /** Notes where the next value is stored, and whether the run has read or written that row. */
+    public void writesTo(String table, boolean seen) {
         writtenTable = table;
+        writtenRowSeen = seen;
+    }
+
+    boolean isSending() {
+        return writtenTable.isEmpty();
     }
 
     /** Notes a row that is deleted or overwritten. */
@@ -106,20 +117,23 @@ public final class HiddenValues {
                 displaced.add(found.value());
             }
         });
-        for (Class<?> record : justMade) {
-            Set<Value> own = new HashSet<>();
-            forEach(codec, before, own::add);
-            besideAllMade.computeIfAbsent(record, _ -> new HashSet<>(own)).retainAll(own);
-            if (writtenTable.isEmpty()) {
-                madeIn.computeIfAbsent(record, _ -> new HashSet<>()).add(writtenTable);
-            } else {
-                besideAllStored.computeIfAbsent(record, _ -> own).retainAll(own);
-            }
+        narrow(besideAllMade, justMade, codec, before);
+        if (!writtenRowSeen) {
+            narrow(besideAllUnseen, justPlaced, codec, before);
         }
         justMade.clear();
+        justPlaced.clear();
         writtenTable = "";
         Map<Integer, List<StoredValue>> old = recordsByPlace(codec, before);
         recordsByPlace(codec, after).forEach((place, now) -> compare(old.getOrDefault(place, List.of()), now));
+    }
+
+    private void narrow(Map<Class<?>, Set<Value>> beside, Set<Class<?>> records, Codec codec, byte @Nullable [] row) {
+        for (Class<?> record : records) {
+            Set<Value> own = new HashSet<>();
+            forEach(codec, row, own::add);
+            beside.computeIfAbsent(record, _ -> own).retainAll(own);
+        }
     }
 
     private void compare(List<StoredValue> before, List<StoredValue> after) {
@@ -167,6 +181,7 @@ public final class HiddenValues {
         if (!placed) {
             justMade.add(record);
         } else {
+            justPlaced.add(record);
             madeIn.computeIfAbsent(record, _ -> new HashSet<>()).add(writtenTable);
         }
     }
@@ -211,10 +226,14 @@ public final class HiddenValues {
     }
 
     private boolean mayHaveACopyElsewhere(Value value) {
-        Set<Value> beside = besideAllStored.get(value.record());
         boolean madeInAnotherTable =
                 !read.getOrDefault(value, Set.of()).containsAll(madeIn.getOrDefault(value.record(), Set.of()));
-        return (beside != null && !beside.contains(value)) || (madeInAnotherTable && !taken.containsKey(value));
+        return isMadeAwayFrom(value, besideAllMade)
+                || (!displaced.contains(value) && (madeInAnotherTable || isMadeAwayFrom(value, besideAllUnseen)));
+    }
+
+    private static boolean isMadeAwayFrom(Value value, Map<Class<?>, Set<Value>> beside) {
+        return !beside.getOrDefault(value.record(), Set.of(value)).contains(value);
     }
 
     private boolean isBroughtWithout(Value value) {

@@ -25,7 +25,7 @@ final class StoredValue {
     final SortedMap<Integer, StoredValue> parts = new TreeMap<>();
 
     /** The bodies of the fields that its record does not know, by their tags. */
-    final SortedMap<Integer, StoredValue> unknown = new TreeMap<>();
+    final Map<Integer, StoredValue> unknown = new TreeMap<>();
 
     /** What its body has before the parts, which is all of a value that holds no record. Null for a null. */
     private byte @Nullable [] head;

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the fields that only other versions know through one run of an update. A record that was read keeps its own,
- * wherever it is put or sent. One that was made anew takes those of the record whose place it takes.
+ * wherever it is put or sent. One that was made anew takes those of the record whose place it takes. During a rollback, it is
+ * then sent as it was stored.
  */
 public final class UnknownFields {
     private record Read(Codec codec, Object value, byte[] bytes, boolean row) {}
@@ -26,6 +27,10 @@ public final class UnknownFields {
     private final List<Read> reads = new ArrayList<>();
 
     private final IdentityHashMap<Object, StoredValue> origins = new IdentityHashMap<>(1);
+
+    /** What each record that the run has made took over when it was put. Nothing tells for one that was put in several places. */
+    private final IdentityHashMap<Object, Optional<Map<Integer, StoredValue>>> put = new IdentityHashMap<>(1);
+
     private int scanned;
     private int indexed;
     private boolean met;
@@ -147,7 +152,7 @@ public final class UnknownFields {
             if (before != null && !before.unknown.isEmpty()) {
                 account.noteKept(before);
             }
-        } else if (account != null && stored.record != null) {
+        } else if (account != null && stored.record != null && !isSentAsPut(held, account)) {
             // A subtype may stand for any of its siblings.
             for (Codec type : held.codec() instanceof SealedCodec sealed ? sealed.parts() : List.of(held.codec())) {
                 account.noteMade(type.type, before != null);
@@ -156,6 +161,9 @@ public final class UnknownFields {
                     && !before.unknown.isEmpty()
                     && !Arrays.equals(before.toBytes(false), stored.toBytes(false))) {
                 account.noteSucceeded(before);
+            }
+            if (!account.isSending()) {
+                notePut(held.value(), before == null ? Map.of() : Map.copyOf(before.unknown));
             }
         }
         Map<Integer, Held> parts = partsOf(held);
@@ -174,6 +182,18 @@ public final class UnknownFields {
         for (Map.Entry<Integer, Held> part : parts.entrySet()) {
             inherit(part.getValue(), sources.get(part.getKey()), account);
         }
+    }
+
+    private void notePut(Object record, Map<Integer, StoredValue> taken) {
+        put.merge(record, Optional.of(taken), (earlier, _) -> earlier.filter(taken::equals));
+    }
+
+    /** Gives a record in a message what it took over in a row, if that is known. */
+    private boolean isSentAsPut(Held held, HiddenValues account) {
+        Optional<Map<Integer, StoredValue>> taken =
+                account.isSending() ? put.getOrDefault(held.value(), Optional.empty()) : Optional.empty();
+        taken.ifPresent(held.stored().unknown::putAll);
+        return taken.isPresent();
     }
 
     private static Map<Integer, StoredValue> byKey(StoredValue before, StoredValue after) {

@@ -41,7 +41,7 @@ class HiddenFieldsTest {
                     cx.put(BOARDS, 1, new Board(List.of(List.of(all.get(0)), List.of(all.get(1)))));
                 }
                 @Exposed public static void run(Update cx, String what) {
-                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|count|mail|fresh|add|ship") ? null : cx.get(LISTS, 1).orElseThrow().all();
+                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|count|mail|fresh|add|ship|draft|note|timed|echo|early|twin|pay") ? null : cx.get(LISTS, 1).orElseThrow().all();
                     List<List<Item>> columns = what.matches("stack|add") ? cx.get(BOARDS, 1).orElseThrow().columns() : null;
                     switch (what) {
                         case "renumber" -> cx.put(LISTS, 2, new Lines(List.of(line(1, "lamp", "", 0), line(2, "mug", "", 0))));
@@ -82,6 +82,24 @@ class HiddenFieldsTest {
                             cx.put(LINES, 1, next);
                             cx.send(Shop::hear, next);
                         }
+                        case "draft", "note", "timed", "echo", "early", "twin" -> {
+                            Line next = line(cx.get(LINES, 1).orElseThrow().number() + 1, "pen", "", 0);
+                            Line copy = line(next.number(), "quill", "", 0);
+                            if (what.equals("early")) cx.send(Shop::hear, next);
+                            cx.put(LINES, 1, next);
+                            if (what.equals("draft")) { cx.get(ITEMS, 1); cx.put(ITEMS, 1, copy); }
+                            if (what.equals("note")) cx.put(LINES, 3, copy);
+                            if (what.equals("timed")) cx.sendAt(cx.now().plusSeconds(5), Shop::store, copy);
+                            if (what.equals("twin")) { cx.get(LINES, 3); cx.put(LINES, 3, next); }
+                            if (what.matches("echo|twin")) cx.sendAt(cx.now().plusSeconds(5), Shop::store, next);
+                        }
+                        case "pay" -> {
+                            for (int key : List.of(1, 3, 1, 3)) {
+                                Line next = line(cx.get(LINES, key).orElseThrow().number() + 1, "pen", "", 0);
+                                cx.put(LINES, key, next);
+                                cx.send(Shop::hear, next);
+                            }
+                        }
                         case "mail" -> cx.send(Shop::hear, line(cx.scan(LINES, null, null, 1).getFirst().value().number(), "quill", "", 0));
                         case "fresh" -> cx.put(LINES, 4, line(cx.get(LINES, 3).orElseThrow().number(), "quill", "", 0));
                         case "append" -> cx.put(LISTS, 1, new Lines(List.of(all.get(0), all.get(1), all.get(2), line(4, "cap", "", 0))));
@@ -96,6 +114,8 @@ class HiddenFieldsTest {
                 record Bill(int month /*2 , int discount 2*/) {}
                 public static void bill(Update cx, Bill bill) { cx.sendAt(cx.now().plusSeconds(600), Shop::bill, new Bill(bill.month() + 1 /*2 , bill.discount() 2*/)); }
                 @Exposed public static Cart cart(Read cx) { return cx.get(CARTS, 1).orElseThrow(); }
+                public static void store(Update cx, Line line) { cx.put(LINES, 1, line); }
+                @Exposed public static Line first(Read cx) { return cx.get(LINES, 1).orElseThrow(); }
                 public static void hear(Update cx, Line line) {}
                 public static void remake(Update cx, Line old) { cx.put(LINES, 2, line(old.number() + 1, old.sku(), "", 0)); }
                 @Exposed public static Board board(Read cx) { return cx.get(BOARDS, 1).orElseThrow(); }
@@ -157,6 +177,28 @@ class HiddenFieldsTest {
     @Test
     void aRowMayBeChangedAndTheNewRecordSent() {
         stage.update(0, "shop.run", "'count'").result();
+    }
+
+    /** One successor in the old record's place does not account for a second copy. */
+    @ParameterizedTest
+    @ValueSource(strings = {"draft", "note", "timed", "early", "twin"})
+    void aCopyIsRefusedEvenIfTheRowIsChangedToo(String what) {
+        aRecordThatMayBeAnOldOneRemadeIsRefused(what);
+    }
+
+    @Test
+    void aRecordThatWasPutIsSentWithTheFieldsThatItTookOver() {
+        stage.update(0, "shop.run", "'echo'").result();
+        stage.cluster.deploy(SECOND, 1);
+        stage.runFor(6_000);
+
+        assertThat(stage.count(Counter.MESSAGES_FAILED)).isZero();
+        assertThat(stage.read(0, "shop.first", "{}").result().toString()).contains("\"number\":8", "\"prepaid\":2");
+    }
+
+    @Test
+    void rowsOfOneTableMayBeChangedTogether() {
+        stage.update(0, "shop.run", "'pay'").result();
     }
 
     @Test

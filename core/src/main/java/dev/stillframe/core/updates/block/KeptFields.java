@@ -15,7 +15,9 @@ import dev.stillframe.core.runtime.call.Result;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps, in all that one run of an update stores or sends, the fields that only other versions of its application know. */
@@ -28,6 +30,9 @@ final class KeptFields {
 
     /** The rows that the run has deleted and not put back, by their keys. */
     private final Map<byte[], Deleted> deleted = new TreeMap<>(Arrays::compareUnsigned);
+
+    /** The keys of the rows that the run has read or put, while it is guarding. */
+    private final Set<byte[]> seen = new TreeSet<>(Arrays::compareUnsigned);
 
     private final Transaction transaction;
     private final Rows state;
@@ -72,7 +77,7 @@ final class KeptFields {
         byte[] row = transaction.peek(key);
         if (guarding) {
             hidden.take(table.value(), row);
-            hidden.writesTo(table.name());
+            hidden.writesTo(table.name(), !seen.add(key));
         }
         return deleted.remove(key) != null ? state.get(key) : row;
     }
@@ -84,15 +89,19 @@ final class KeptFields {
     }
 
     @Nullable
-    Object readRow(TableType table, byte[] bytes) {
+    Object readRow(TableType table, byte[] key, byte[] bytes) {
         Object value = table.value().fromBytes(bytes);
-        noteRow(table, value, bytes);
+        noteRow(table, key, value, bytes);
         return value;
     }
 
     List<Row<Object, Object>> noteRows(TableType table, List<Row<Object, Object>> rows, List<Entry> stored) {
         for (int i = 0; i < rows.size(); i++) {
-            noteRow(table, rows.get(i).value(), stored.get(i).value());
+            noteRow(
+                    table,
+                    stored.get(i).key(),
+                    rows.get(i).value(),
+                    stored.get(i).value());
         }
         return rows;
     }
@@ -117,10 +126,11 @@ final class KeptFields {
         return whole;
     }
 
-    private void noteRow(TableType table, @Nullable Object value, byte[] bytes) {
+    private void noteRow(TableType table, byte[] key, @Nullable Object value, byte[] bytes) {
         Codec codec = table.value();
         unknown.noteRow(codec, value, bytes);
         if (guarding && appliesTo(codec)) {
+            seen.add(key);
             hidden.read(table.name(), codec, bytes);
         }
     }

@@ -136,11 +136,12 @@ final class UpdateRun extends Run implements Update {
     @Override
     public <K, V> Optional<V> get(Table<K, V> table, K key) {
         TableType type = Tables.own(shard, table);
-        byte[] value = transaction.get(keyOf(type, key));
+        byte[] row = keyOf(type, key);
+        byte[] value = transaction.get(row);
         if (!isWithinLimits()) {
             return halt();
         }
-        return cast(Optional.ofNullable(value == null ? null : kept.readRow(type, value)));
+        return cast(Optional.ofNullable(value == null ? null : kept.readRow(type, row, value)));
     }
 
     @Override
