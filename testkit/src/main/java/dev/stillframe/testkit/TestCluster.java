@@ -76,12 +76,13 @@ public final class TestCluster extends TestClient {
     }
 
     /**
-     * Waits until every message and callback has been handled. Each client's next read sees their effects.
+     * Waits until every message and callback has been handled, and every timer that is due by now. Each client's next read sees their effects.
      *
      * @throws CallFailed if a message with no callback has failed, other than by being rejected
      */
     public void settle() {
-        cluster.await("every message to be handled", this::isQuiet);
+        long nowMicros = cluster.machine(0).clocks().trueWallMicros();
+        cluster.await("every message to be handled", () -> isQuiet() && hasNoTimerDueBy(nowMicros));
         simulation.settled();
         transcript.requireNoBug();
     }
@@ -143,6 +144,11 @@ public final class TestCluster extends TestClient {
                         .map(leader -> leader.replica().status().gauges().get("busy_channels"))
                         .filter(busy -> busy == 0)
                         .isPresent());
+    }
+
+    private boolean hasNoTimerDueBy(long micros) {
+        return IntStream.range(0, groups.size())
+                .allMatch(group -> cluster.leader(group).orElseThrow().replica().firstTimerMicros() > micros);
     }
 
     private boolean isDeployedEverywhere() {

@@ -35,6 +35,11 @@ final class Bank {
         }
 
         @Exposed
+        public static void setFeeIn(Update cx, int seconds) {
+            var _ = cx.sendAt(cx.now().plusSeconds(seconds), Fees::setFee, 5L);
+        }
+
+        @Exposed
         public static Caller caller(Read cx) {
             return cx.caller();
         }
@@ -95,6 +100,11 @@ final class Bank {
             return cx.scanBackward(POSTINGS, new Posting(owner, 0), new Posting(owner, Long.MAX_VALUE), 2).stream()
                     .map(Row::value)
                     .toList();
+        }
+
+        @Exposed
+        public static long fee(Read cx, @ShardKey String any) {
+            return cx.call(Fees::fee, "deposit");
         }
 
         @Exposed

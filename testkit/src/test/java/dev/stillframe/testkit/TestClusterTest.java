@@ -45,6 +45,22 @@ class TestClusterTest {
     }
 
     @Test
+    void settlingWaitsForATimerThatIsDueAndForNoOther() {
+        for (int seed = 0; seed < 8; seed++) {
+            TestCluster cluster = TestCluster.builder(Bank.class).seed(seed).start();
+            cluster.update(Fees::setFeeIn, 3_600);
+            cluster.update(Fees::setFeeIn, 2);
+            cluster.advance(Duration.ofMillis(1_900));
+            cluster.groupOf("fees").leader().isolate();
+            cluster.advance(Duration.ofMillis(200));
+
+            cluster.settle();
+
+            assertThat(cluster.read(Accounts::fee, "ann")).isEqualTo(5);
+        }
+    }
+
+    @Test
     void aLambdaIsNotAMethod(TestCluster cluster) {
         assertThatThrownBy(() -> cluster.read((Read cx, String owner) -> 1, "ann"))
                 .hasMessageContaining("a reference to a service's method");

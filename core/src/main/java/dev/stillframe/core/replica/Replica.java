@@ -2,6 +2,7 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.across.backup.Pins;
+import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
@@ -450,6 +451,13 @@ public final class Replica {
     public long clockMicros() {
         node.timers().glance();
         return node.clock().now();
+    }
+
+    /** When the first timer in the last certified block is due, or never. */
+    public long firstTimerMicros() {
+        return voter == null
+                ? Long.MAX_VALUE
+                : Timer.firstDueMicros(voter.ledger.certified().state());
     }
 
     /** The time that services saw in the last certified block, or 0 unless this replica leads. */

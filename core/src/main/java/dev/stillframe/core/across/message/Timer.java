@@ -86,9 +86,15 @@ public record Timer(
                 .toList();
     }
 
-    /** When a shard's first timer is due. It must have one. */
-    public static long firstDueMicros(Rows state, String shard) {
-        return page(state, shard, Place.FIRST, Place.END, 1).getFirst().dueMicros();
+    /** When the first timer of the {@link #activeShards} is due, or never. */
+    public static long firstDueMicros(Rows state) {
+        long first = Long.MAX_VALUE;
+        for (String shard : activeShards(state)) {
+            first = Math.min(
+                    first,
+                    page(state, shard, Place.FIRST, Place.END, 1).getFirst().dueMicros());
+        }
+        return first;
     }
 
     /** Every timer of a shard, a page at a time. */

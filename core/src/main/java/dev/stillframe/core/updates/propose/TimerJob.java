@@ -41,11 +41,7 @@ final class TimerJob implements Job {
 
     /** When a state next has work for this, or {@link Long#MAX_VALUE}. */
     static long firstDueMicros(Rows state) {
-        long first = TimerSorting.of(state) == null ? Long.MAX_VALUE : 0;
-        for (String shard : Timer.activeShards(state)) {
-            first = Math.min(first, Timer.firstDueMicros(state, shard));
-        }
-        return first;
+        return TimerSorting.of(state) == null ? Timer.firstDueMicros(state) : 0;
     }
 
     /** Only its argument's record says which shard of a resharded service a timer is for. */
