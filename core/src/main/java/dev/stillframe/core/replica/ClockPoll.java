@@ -53,6 +53,8 @@ final class ClockPoll {
     /** The last of each node, to be shown. */
     private final Map<Integer, Lead> heard = new TreeMap<>();
 
+    private final VouchedTime vouched = new VouchedTime();
+
     private boolean polling;
     private long beganAt;
     private long roundAt;
@@ -260,19 +262,27 @@ final class ClockPoll {
         long latest = Math.max(earliest, node.now() + mosts[majority - 1]);
         long apartMicros = Math.max(0, leasts[majority - 1] - mosts[mosts.length - majority]);
         boolean agreed = apartMicros <= TOLERANCE_MICROS;
+        boolean guessing = !time.isKnown();
         if (agreed || !patient) {
             time.set(Math.clamp(time.isKnown() ? time.now() : firstGuess(agreed), earliest, latest));
             agreedAt = node.now();
+            if (guessing) {
+                vouched.set(time.now());
+            }
         }
         // A round's first answers may disagree only for want of the rest.
         if (agreed || round.size() >= heard.size()) {
             doubtMicros = apartMicros;
         }
-        vouch(majority);
+        if (isSoleVoter() || agreed || doubtMicros <= TOLERANCE_MICROS) {
+            vouch(majority, agreed);
+        } else if (time.isKnown()) {
+            vouchInDoubt(majority);
+        }
     }
 
-    /** Where no majority agrees, the earliest clock may be the wrong one, and must not stop the timers. */
-    private void vouch(int majority) {
+    /** Where no majority agrees, the earliest clock may be the wrong one, and must not stop a sole voter's timers. */
+    private void vouch(int majority, boolean agreed) {
         long[] shown = round.values().stream().mapToLong(Lead::shown).sorted().toArray();
         long reached = shown[doubtMicros > TOLERANCE_MICROS ? majority - 1 : shown.length - majority];
         if (isSoleVoter()) {
@@ -280,6 +290,22 @@ final class ClockPoll {
         } else {
             time.reached(reached);
         }
+        if (agreed) {
+            vouched.set(reached);
+        }
+    }
+
+    /** The leader's own clocks may gain, so the time is held to what is vouched for too. */
+    private void vouchInDoubt(int majority) {
+        Map<Integer, Long> shown = new TreeMap<>();
+        round.forEach((peer, lead) -> shown.put(peer, lead.shown()));
+        time.reached(vouched.advance(shown, majority));
+        long[] latest = round.entrySet().stream()
+                .mapToLong(clock -> vouched.corrected(
+                        clock.getKey(), node.now() + clock.getValue().most()))
+                .sorted()
+                .toArray();
+        time.set(Math.min(time.now(), latest[latest.length - majority]));
     }
 
     /** Where the clocks leave room for much, it takes the last block's time, since another group may have raised the stamps. */

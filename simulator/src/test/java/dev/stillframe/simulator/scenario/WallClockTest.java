@@ -12,6 +12,8 @@ import dev.stillframe.simulator.Machine;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What wrong wall clocks do to {@code cx.now()} and to timers. */
 class WallClockTest {
@@ -130,6 +132,45 @@ class WallClockTest {
             assertThat(stage.read(door, "near.rang", 3_600_000).outcome()).isEqualTo("false");
             assertThat(stage.warnings()).anyMatch(text -> text.startsWith("no majority of wall clocks agrees"));
         }
+    }
+
+    /** The first error is there from the start, and the second comes of the gain alone. */
+    @ParameterizedTest
+    @ValueSource(longs = {5_000_000, 0})
+    void norIsOneEarlyIfThatClockLeadsAndGains(long errorMicros) {
+        begin(new Topology(1, 3), 1);
+        Machine leader = stage.cluster.awaitLeader(0);
+        leader.clocks().misset(errorMicros);
+        stage.runFor(2_500);
+        stage.cluster.machine((leader.node() + 1) % 3).kill();
+        for (int i = 1; i <= 40; i++) {
+            leader.clocks().gain(50_000);
+            leader.clocks().misset(errorMicros + i * 50_000L);
+            stage.runFor(1_000);
+        }
+
+        long nowMs = stage.update(leader.node(), "near.touch", 0).result().asLong();
+        assertThat(nowMs).isLessThan(trueMs() + TOLERANCE_MS);
+        assertRingsWithin(leader.node(), nowMs + 3_000, 500);
+    }
+
+    @Test
+    void norDoesAClockThatFallsBehindStopTheTimers() {
+        begin(new Topology(1, 3), 1);
+        int leader = stage.cluster.awaitLeader(0).node();
+        stage.cluster.machine((leader + 1) % 3).kill();
+        stage.cluster.machine((leader + 2) % 3).clocks().misset(-8 * HOUR_MICROS);
+        stage.runFor(5_000);
+
+        assertRingsWithin(leader, stage.update(leader, "near.touch", 0).result().asLong() + 3_000, 2_500);
+    }
+
+    private void assertRingsWithin(int door, long dueMs, long lateMs) {
+        stage.update(door, "near.set", 3_000);
+        stage.runFor(dueMs - trueMs() - 50);
+        assertThat(stage.read(door, "near.rang", 3_000).outcome()).isEqualTo("false");
+        stage.runFor(lateMs);
+        assertThat(stage.read(door, "near.rang", 3_000).outcome()).isEqualTo("true");
     }
 
     @Test
