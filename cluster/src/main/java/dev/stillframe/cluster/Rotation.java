@@ -59,6 +59,7 @@ public final class Rotation {
             for (Member member : folder.config().members()) {
                 NodeFolder node = folder.node(member.node());
                 if (Files.exists(node.tlsCertificate()) && lacksAName(node)) {
+                    requireCurrent(node);
                     authority.issue(node, Edition.of(PemFile.certificate(node.tlsCertificate())));
                     DataFolder.sync(node.path());
                     renamed.add(member.id());
@@ -204,9 +205,18 @@ public final class Rotation {
                 throw new ClusterException("another rotation is running");
             }
             status();
+            nodes().forEach(Rotation::requireCurrent);
             work.run();
         } catch (IOException | GeneralSecurityException e) {
             throw ClusterException.of("cannot rotate", e);
+        }
+    }
+
+    /** The folder of a replaced machine, copied to its successor, would keep that from starting. */
+    private static void requireCurrent(NodeFolder node) {
+        if (node.generation() < node.member().generation()) {
+            throw new ClusterException(node.path() + " is from before `stillframe replace`. Copy the folder of "
+                    + node.member().id() + " here from its host, without its data, and run this again");
         }
     }
 

@@ -10,6 +10,7 @@ import dev.stillframe.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,13 @@ class OtherCopiesTest {
             eventually("it is ready", () -> cluster.admin().status(1).isReady());
             assertThat(run("rotate cluster-key --wait-s 2", unreplaced).complaint())
                     .contains("out of date");
+
+            Files.copy(
+                    folder.resolve("cluster.toml"),
+                    unreplaced.resolve("cluster.toml"),
+                    StandardCopyOption.REPLACE_EXISTING);
+            assertThat(run("rotate cluster-key --wait-s 2", unreplaced).complaint())
+                    .contains("g0-r1", "from before `stillframe replace`");
         }
     }
 
