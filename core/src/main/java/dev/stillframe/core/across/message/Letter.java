@@ -70,6 +70,6 @@ public record Letter(
     }
 
     public long bytes() {
-        return (long) argument.length + context.length;
+        return (long) argument.length + context.length + (reply == null ? 0 : reply.size());
     }
 }

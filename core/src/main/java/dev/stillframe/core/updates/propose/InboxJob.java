@@ -295,7 +295,7 @@ final class InboxJob implements Job {
     private boolean admit(Cut cut, Message message, Trial.Ready ready) throws Refusal {
         boolean inTheWay = message.sequence() < makesRoom;
         try {
-            Room.checkHandler(leading, cut, ready, message.letter(), inTheWay);
+            Room.checkHandler(leading, cut, ready, message, inTheWay);
         } catch (Refusal e) {
             if (search == null && !inTheWay) {
                 search = new ShrinkSearch(leading);
@@ -303,7 +303,9 @@ final class InboxJob implements Job {
             throw e;
         }
         boolean stuck = stuckSince != 0 && node.now() - stuckSince >= STUCK_MICROS;
-        Room.checkQueues(leading, cut, ready, stuck ? Room.Sender.STUCK_HANDLER : Room.Sender.HANDLER);
+        Room.Sender sender = stuck ? Room.Sender.STUCK_HANDLER : Room.Sender.HANDLER;
+        Room.checkQueues(leading, cut, ready, sender);
+        Room.checkOutcomes(leading, cut, message, sender);
         return commit(cut, new Item.Delivery(message, ready.inputs()), ready.execution());
     }
 

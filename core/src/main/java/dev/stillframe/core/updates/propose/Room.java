@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
+import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Memory;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses what would outgrow a group's memory. Only the leader judges, so replicas with other heaps still agree.
@@ -30,6 +33,7 @@ import java.util.stream.Collectors;
 final class Room {
     // In percent of the limit.
     private static final int CLIENT_RESERVE = 5;
+    private static final int SWELLING_RESERVE = 6;
     private static final int LENT_RESERVE = 7;
     private static final int HANDLER_RESERVE = 10;
     private static final int DELETE_RESERVE = 15;
@@ -61,20 +65,58 @@ final class Room {
                 .mayCarry(Objects.requireNonNull(ready.execution().result()).size())) {
             throw new Refusal(Code.OVERLOADED, "the leader has no memory for so long a reply now");
         }
-        checkMemory(leading, cut, ready, true, CLIENT_RESERVE, 0);
+        checkMemory(leading, cut, ready, passingBytes(cut, ready, true), CLIENT_RESERVE, 0);
         checkQueues(leading, cut, ready, Sender.CLIENT);
     }
 
     /**
      * A message that is {@code inTheWay} of one that would make room may put rows into the reserve. Any other may do so as
      * far as the group's own queues take the place of rows, since those may go only once it has run, but stops sooner.
+     * One that {@link #swellsAQueue} stops sooner still, so that the queue can be worked off. One that frees
+     * more of this group's queues than it adds counts as a delete.
      */
-    static void checkHandler(Leading leading, Cut cut, Trial.Ready ready, Letter letter, boolean inTheWay)
+    static void checkHandler(Leading leading, Cut cut, Trial.Ready ready, Message message, boolean inTheWay)
             throws Refusal {
-        long mostLentBytes = leading.node().settings().heapShareBytes(Limit.STATE_HEAP_PERCENT) / 100 * LENT_RESERVE;
-        long lentBytes =
-                inTheWay ? Long.MAX_VALUE : Math.min(mostLentBytes, cut.run().bytesBefore(Space.OUTGOING));
-        checkMemory(leading, cut, ready, letter.callback() != null, HANDLER_RESERVE, lentBytes);
+        long limit = leading.node().settings().heapShareBytes(Limit.STATE_HEAP_PERCENT);
+        long passing = passingBytes(cut, ready, message.letter().callback() != null);
+        Transaction transaction = ready.execution().transaction();
+        if (passing + transaction.addedBytes() <= limit - cut.run().stateBytes()) {
+            return;
+        }
+        long queuedBytes = cut.run().bytesBefore(Space.OUTGOING);
+        long growth = passing + (ready.inputs().failure() == null ? transaction.growth() : 0);
+        if (message.fromGroup() == leading.node().group() && growth < heapBytesOf(message.letter())) {
+            checkMemory(leading, cut, ready, passing, DELETE_RESERVE, inTheWay ? Long.MAX_VALUE : queuedBytes);
+        } else if (inTheWay) {
+            checkMemory(leading, cut, ready, passing, HANDLER_RESERVE, Long.MAX_VALUE);
+        } else {
+            int reserve = swellsAQueue(cut, ready, message) ? SWELLING_RESERVE : HANDLER_RESERVE;
+            checkMemory(leading, cut, ready, passing, reserve, Math.min(limit / 100 * LENT_RESERVE, queuedBytes));
+        }
+    }
+
+    /** Whether a handler sends more than it was sent, into a long queue. Its own does not count, since that waits for it. */
+    static boolean swellsAQueue(Cut cut, Trial.Ready ready, Message message) {
+        return passingBytes(cut, ready, message.letter().callback() != null) > heapBytesOf(message.letter())
+                && Stream.concat(
+                                ready.execution().transaction().postings().stream()
+                                        .map(Transaction.Posting::channel),
+                                Stream.ofNullable(outcomesOf(message)))
+                        .distinct()
+                        .filter(channel -> !channel.equals(message.channel()))
+                        .anyMatch(channel -> channel.backlog(cut.run().state()).bytes() > SHORT_QUEUE_BYTES);
+    }
+
+    /** Holds a handler back while the queue that is to take its outcome is full. */
+    static void checkOutcomes(Leading leading, Cut cut, Message message, Sender sender) throws Refusal {
+        Channel outcomes = outcomesOf(message);
+        if (outcomes != null && !outcomes.equals(message.channel())) {
+            checkChannel(leading, cut, outcomes, List.of(), sender);
+        }
+    }
+
+    private static @Nullable Channel outcomesOf(Message message) {
+        return message.letter().callback() == null ? null : message.channel().reversed();
     }
 
     /** A small jar always has room, so that a full group can be given the code that empties it. */
@@ -111,42 +153,57 @@ final class Room {
                 || ready.execution().transaction().postings().isEmpty()) {
             return;
         }
-        Settings settings = leading.node().settings();
-        Limits limits = settings.limits();
         Transaction transaction = ready.execution().transaction();
         Map<Channel, List<Transaction.Posting>> byChannel = transaction.postings().stream()
                 .collect(Collectors.groupingBy(Transaction.Posting::channel, LinkedHashMap::new, Collectors.toList()));
         for (Map.Entry<Channel, List<Transaction.Posting>> queue : byChannel.entrySet()) {
-            Channel.Backlog backlog = queue.getKey().backlog(cut.run().state());
-            long bytes = queue.getValue().stream()
-                    .mapToLong(posting -> posting.letter().bytes())
-                    .sum();
-            boolean alive =
-                    cut.sealOf(cut.run().catalog().groupOf(queue.getKey().to(), backlog.group()))
-                            >= cut.stamp() - limits.micros(Limit.HOLD_MS);
-            int slack = sender == Sender.CLIENT ? 1 : sender == Sender.STUCK_HANDLER && alive ? Integer.MAX_VALUE : 2;
-            checkQueue(queue.getKey(), backlog.count(), queue.getValue().size(), Limit.QUEUED_MESSAGES, limits, slack);
-            checkQueue(queue.getKey(), backlog.bytes(), bytes, Limit.QUEUED_MESSAGE_BYTES, limits, slack);
-            if (sender == Sender.CLIENT && backlog.bytes() > SHORT_QUEUE_BYTES) {
-                checkAllQueues(settings, cut, queue.getKey());
-            }
+            checkChannel(leading, cut, queue.getKey(), queue.getValue(), sender);
         }
     }
 
+    private static void checkChannel(
+            Leading leading, Cut cut, Channel channel, List<Transaction.Posting> postings, Sender sender)
+            throws Refusal {
+        Settings settings = leading.node().settings();
+        Limits limits = settings.limits();
+        Channel.Backlog backlog = channel.backlog(cut.run().state());
+        long bytes =
+                postings.stream().mapToLong(posting -> posting.letter().bytes()).sum();
+        boolean alive = cut.sealOf(cut.run().catalog().groupOf(channel.to(), backlog.group()))
+                >= cut.stamp() - limits.micros(Limit.HOLD_MS);
+        int slack = sender == Sender.CLIENT ? 1 : sender == Sender.STUCK_HANDLER && alive ? Integer.MAX_VALUE : 2;
+        checkQueue(channel, backlog.count(), postings.size(), Limit.QUEUED_MESSAGES, limits, slack);
+        checkQueue(channel, backlog.bytes(), bytes, Limit.QUEUED_MESSAGE_BYTES, limits, slack);
+        if (sender == Sender.CLIENT && backlog.bytes() > SHORT_QUEUE_BYTES) {
+            checkAllQueues(settings, cut, channel);
+        }
+    }
+
+    /** What an update adds that goes away by itself: its reply, and its messages. */
+    private static long passingBytes(Cut cut, Trial.Ready ready, boolean keepsReply) {
+        int replyBytes = Objects.requireNonNull(ready.execution().result()).size();
+        long passing = keepsReply ? cut.run().growthByReply(ENTRY_BYTES + replyBytes) : 0;
+        if (ready.inputs().failure() == null) {
+            for (Transaction.Posting posting : ready.execution().transaction().postings()) {
+                passing += heapBytesOf(posting.letter());
+            }
+        }
+        return passing;
+    }
+
+    private static long heapBytesOf(Letter letter) {
+        return HeapBytes.of(ENTRY_BYTES + letter.bytes());
+    }
+
     private static void checkMemory(
-            Leading leading, Cut cut, Trial.Ready ready, boolean keepsReply, int reserve, long lentToRowsBytes)
+            Leading leading, Cut cut, Trial.Ready ready, long passing, int reserve, long lentToRowsBytes)
             throws Refusal {
         Settings settings = leading.node().settings();
         long limit = settings.heapShareBytes(Limit.STATE_HEAP_PERCENT);
         long free = limit - cut.run().stateBytes();
-        int replyBytes = Objects.requireNonNull(ready.execution().result()).size();
-        long passing = keepsReply ? cut.run().growthByReply(ENTRY_BYTES + replyBytes) : 0;
         long rows = 0;
         if (ready.inputs().failure() == null) {
             Transaction transaction = ready.execution().transaction();
-            for (Transaction.Posting posting : transaction.postings()) {
-                passing += HeapBytes.of(ENTRY_BYTES + posting.letter().bytes());
-            }
             if (passing + transaction.addedBytes() <= free) {
                 return;
             }

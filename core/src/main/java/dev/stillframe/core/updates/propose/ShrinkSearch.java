@@ -48,7 +48,7 @@ final class ShrinkSearch {
                 if (ready == null) {
                     break;
                 }
-                if (makesRoom(ready)) {
+                if (makesRoom(cut, ready, message)) {
                     return message.sequence();
                 }
             } catch (Refusal _) {
@@ -62,10 +62,13 @@ final class ShrinkSearch {
     }
 
     /** One that only sends may be passing a delete on. */
-    private static boolean makesRoom(Trial.Ready ready) {
+    private static boolean makesRoom(Cut cut, Trial.Ready ready, Message message) {
         Transaction transaction = ready.execution().transaction();
         long growth = transaction.growth();
         return ready.inputs().failure() == null
-                && (growth < 0 || (growth == 0 && !transaction.postings().isEmpty()));
+                && (growth < 0
+                        || (growth == 0
+                                && !transaction.postings().isEmpty()
+                                && !Room.swellsAQueue(cut, ready, message)));
     }
 }

@@ -1,0 +1,34 @@
+# Bug 300: queues that handlers had swollen waited for good for the room that they held
+
+Found by the tester of the core (a model). The fix of bug 227 caused part of it.
+
+## How it showed
+
+Handlers returned 100 KB each to a slower callback, or sent pages on to a handler that waited for another group. The group had no rows, and stopped at its memory
+limit. It stayed so when the other group was back.
+
+## Cause
+
+- A queue of outcomes had no bound, and an inbox did not count an outcome's size.
+- A handler that only sent could fill the group to 10% past its limit, while one that added a row stopped at 7%.
+
+## Fix
+
+- A handler waits while the queue for its outcome is full, as it does for those that it sends to. A letter's size includes its outcome.
+- A handler that frees more of its own group's queues than it adds may use the deletes' reserve.
+- One that sends more than it was sent, into a long queue, stops at 6%, and no longer counts as making room.
+
+What is left: hundreds of short queues can still fill the reserve. They then wait for `skip` only if their handlers add more than they free, or lie in another
+group that is as full.
+
+## Test
+
+`SwellingQueuesTest`, whose four cases were seen to fail without the fix.
+
+## Scripts
+
+`outcomes-fill-their-group` and `queue-stuck-after-outage` pass, and with `CONTROL=1`.
+
+## Cost
+
+Past 32 MiB or 20,000 waiting outcomes, their handlers run five times a second.
