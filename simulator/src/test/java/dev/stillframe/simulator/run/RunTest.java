@@ -32,6 +32,11 @@ class RunTest {
     }
 
     @Test
+    void aRefusedDeploymentLeavesNoGroupOnAnotherVersion() {
+        assertThat(FollowRun.of(9_202_264, new Coverage(), null)).isEmpty();
+    }
+
+    @Test
     void theSeedsReachTheHardCases() {
         Coverage coverage = new Coverage();
         OUTCOMES.forEach(outcome -> coverage.add(outcome.coverage()));

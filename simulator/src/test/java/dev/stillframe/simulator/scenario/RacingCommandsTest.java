@@ -81,6 +81,26 @@ class RacingCommandsTest {
         }
     }
 
+    /** The first meets a move, and learns that it must give up when the second has passed its first round. */
+    @Test
+    void aRefusedDeploymentDoesNotHalveAnotherOfTheSameJar() {
+        Stage stage = farApart();
+        List<Response> first = new ArrayList<>();
+        List<Response> second = new ArrayList<>();
+        stage.administer(0, 0, new Command.MoveShard("bills-0", 1)).body();
+        stage.cluster.machine(2).pause();
+        stage.cluster.submitDeployment(1, RED, 1, first::add);
+        stage.runFor(3_000);
+        stage.cluster.submitDeployment(0, RED, 1, second::add);
+        stage.runFor(1_000);
+        stage.cluster.machine(2).resume();
+        stage.cluster.await("both replies", () -> !first.isEmpty() && !second.isEmpty());
+
+        assertThat(first.toString()).contains("cannot be deployed");
+        assertThat(second).singleElement().isInstanceOf(Answer.class);
+        assertThat(inEachShard(stage, "version")).containsOnly("'red'");
+    }
+
     @Test
     void aTableThatComesBackDuringItsDropHasAllRowsOrNone() {
         for (int delayMs = 0; delayMs <= 200; delayMs += 25) {

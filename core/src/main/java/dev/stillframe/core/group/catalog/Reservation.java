@@ -5,6 +5,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param holder names the command, so that one which is run again goes on with it
  * @param broughtJar whether no other try at this deployment can have needed its jar
+ * @param tries those of a deployment that have passed their first round here, and not given up
  */
-public record Reservation(String holder, long untilStamp, boolean broughtJar) {
+public record Reservation(String holder, long untilStamp, boolean broughtJar, List<Long> tries) {
     /** Its command's node renews it while it waits for other groups. */
     public static final long LEASE_MICROS = 4_000_000;
 
@@ -33,7 +35,8 @@ public record Reservation(String holder, long untilStamp, boolean broughtJar) {
             return null;
         }
         Decoder in = new Decoder(row);
-        return new Reservation(in.string(), in.varint(), in.bool());
+        return new Reservation(
+                in.string(), in.varint(), in.bool(), in.remaining() > 0 ? in.list(Decoder::i64) : List.of());
     }
 
     public static @Nullable Reservation inForce(Rows state, long stamp) {
@@ -47,6 +50,12 @@ public record Reservation(String holder, long untilStamp, boolean broughtJar) {
         return known != null && known.holder.equals(holder) ? known : null;
     }
 
+    /** Those that may still begin their second round. A try that gives up must leave the group reserved for them. */
+    public static List<Long> triesOf(Rows state, String holder, long stamp) {
+        Reservation held = inForce(state, stamp);
+        return held != null && held.holder.equals(holder) ? held.tries : List.of();
+    }
+
     public static void end(WritableRows state, String holder) {
         if (heldBy(state, holder) != null) {
             state.delete(key());
@@ -54,11 +63,23 @@ public record Reservation(String holder, long untilStamp, boolean broughtJar) {
     }
 
     public Reservation renewedAt(long stamp) {
-        return new Reservation(holder, stamp + LEASE_MICROS, broughtJar);
+        return new Reservation(holder, stamp + LEASE_MICROS, broughtJar, tries);
+    }
+
+    public Reservation without(List<Long> abandoned) {
+        return new Reservation(
+                holder,
+                untilStamp,
+                broughtJar,
+                tries.stream().filter(each -> !abandoned.contains(each)).toList());
     }
 
     public void store(WritableRows state) {
-        Encoder row = new Encoder().string(holder).varint(untilStamp).bool(broughtJar);
+        Encoder row = new Encoder()
+                .string(holder)
+                .varint(untilStamp)
+                .bool(broughtJar)
+                .list(tries, (each, out) -> out.i64(each));
         state.put(key(), row.toBytes());
     }
 

@@ -28,6 +28,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.submit.Command;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One group's half of a deployment: storing a jar, or making it the release that the group runs. */
@@ -141,7 +142,11 @@ final class DeployJob implements Job {
             if (reserves(cut) && broughtJar && reservation(cut) == null) {
                 Jars.remove(cut.writes(), release);
             }
-            withdraw(cut, release);
+            if (activating) {
+                takeDown(cut, release);
+            } else {
+                withdraw(cut, release);
+            }
             cut.refuse(
                     ticket,
                     new Failure(
@@ -170,7 +175,9 @@ final class DeployJob implements Job {
             RivalReleases.offered(cut.writes(), placement, cut.run().moment());
         }
         boolean first = broughtJar && reservation(cut) == null;
-        new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first)
+        List<Long> tries = Stream.concat(triesOf(cut, release).stream(), Stream.of(attempt))
+                .toList();
+        new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first, tries)
                 .store(cut.writes());
         boolean runsAny = Deployment.runsAny(cut.run().state());
         return new Answer(new Encoder().i64(attempt).bool(runsAny).toBytes());
@@ -181,6 +188,7 @@ final class DeployJob implements Job {
         PossibleHome.abandon(cut.writes(), attempts);
         Reservation held = Reservation.heldBy(cut.run().state(), Reservation.holderOf(release));
         if (held != null) {
+            held.without(attempts).store(cut.writes());
             if (Offers.takeBack(cut.writes(), release)) {
                 RivalReleases.takenBack(cut.writes(), release, cut.run().moment(), limits);
             }
@@ -191,12 +199,23 @@ final class DeployJob implements Job {
         return refused ? withdraw(cut, release) : new Answer(new byte[0]);
     }
 
-    /** Takes down the fence and the reservation of a release that will not be activated here. Other groups may run its jar. */
+    /** For a try that was refused. Another of the same jar may have passed its first round meanwhile. */
     static Answer withdraw(Cut cut, Release release) {
+        if (triesOf(cut, release).isEmpty()) {
+            takeDown(cut, release);
+        }
+        return new Answer(new byte[0]);
+    }
+
+    private static List<Long> triesOf(Cut cut, Release release) {
+        return Reservation.triesOf(cut.run().state(), Reservation.holderOf(release), cut.stamp());
+    }
+
+    /** Ends the fence and the reservation of a release that will not be activated here. Other groups may run its jar. */
+    private static void takeDown(Cut cut, Release release) {
         Reservation.end(cut.writes(), Reservation.holderOf(release));
         Candidates.withdraw(cut.writes(), release);
         cut.want();
-        return new Answer(new byte[0]);
     }
 
     /** Null while the stored rows and messages are being read. All else is judged before that, and again after it. */

@@ -19,7 +19,7 @@ record ReserveJob(Ticket ticket, String holder, TurnWait turn) implements Job {
             if (!underWay.isEmpty()) {
                 throw new Refusal(Code.UNAVAILABLE, underWay.getFirst() + "; drop when that is done");
             }
-            new Reservation(holder, cut.stamp() + Reservation.LEASE_MICROS, false).store(cut.writes());
+            new Reservation(holder, cut.stamp() + Reservation.LEASE_MICROS, false, List.of()).store(cut.writes());
             cut.reply(ticket, new Answer(Holdings.of(cut.run().state()).toBytes()));
         } catch (Refusal e) {
             cut.refuse(ticket, e.failure());
@@ -28,7 +28,9 @@ record ReserveJob(Ticket ticket, String holder, TurnWait turn) implements Job {
     }
 
     static Answer end(Cut cut, String holder) {
-        Reservation.end(cut.writes(), holder);
+        if (Reservation.triesOf(cut.run().state(), holder, cut.stamp()).isEmpty()) {
+            Reservation.end(cut.writes(), holder);
+        }
         return new Answer(new byte[0]);
     }
 }
