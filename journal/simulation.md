@@ -269,6 +269,15 @@ Seeds 41020905, 41171299 and 41231125 failed `CALM_GROUPS_SERVE` at d0d92e7d wit
 had 11 to 25 proofs open on the reader, which held 129 to 224 KiB where a heap of 4 MiB allows 128. So the excess was refused at once, as
 P11 asks. The checker excuses such a refusal only on a slowed node, and was left as strict.
 
+## Partial partitions
+
+A group whose replicas heard each other only in part once owed nothing. Now it owes its service if its faulty links are wholly cut, in one or
+both directions, and a majority in working order all hear each other. The calls must succeed at each replica that is linked with the
+leader, since the others are a cut-off minority. A leader with no majority excuses nobody. `PartialPartitions` works that out in every run,
+and a quarter of the seeds add a second cluster for it, so that no seed's first story changed.
+
+Nothing is asked where a replica's links inside its group are slow or lossy, or of a call to a node outside the group that has lost a link to it.
+
 ## Cost
 
 At `ecd0116` a seed cost about 75 ms of CPU, JIT and GC included: 25,000 took 253 s on ten cores of a busy AMD EPYC

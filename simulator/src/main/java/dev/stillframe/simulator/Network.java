@@ -62,6 +62,11 @@ public final class Network {
         return delayMicros <= micros;
     }
 
+    /** Whether no fault lies between two nodes, either way. */
+    public boolean links(int one, int other) {
+        return one == other || (delivers(one, other, 0) && delivers(other, one, 0));
+    }
+
     /** Whether nothing at all gets from one node to another. */
     public boolean isCut(int from, int to) {
         return faults.stream().anyMatch(fault -> fault.loss() == 1 && fault.appliesTo(from, to));

@@ -422,11 +422,13 @@ public final class Replica {
         return protocols.catalogs.latest();
     }
 
+    public boolean isLeader() {
+        return voter != null && voter.replication.raft.isLeader();
+    }
+
     /** Only a leader has any, so that a sum over nodes counts each shard once. */
     public List<ShardFigures> shardFigures() {
-        return voter != null && voter.replication.raft.isLeader()
-                ? ShardFigures.of(node, catalog(), voter.ledger.newestState())
-                : List.of();
+        return isLeader() ? ShardFigures.of(node, catalog(), voter().ledger.newestState()) : List.of();
     }
 
     /** Sets how much of {@link Settings#storeBytes} the store may use for now. */

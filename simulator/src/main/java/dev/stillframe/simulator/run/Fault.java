@@ -1,5 +1,8 @@
 package dev.stillframe.simulator.run;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** Each thing that the {@link Nemesis} can do. */
 public enum Fault {
     KILL,
@@ -52,7 +55,12 @@ public enum Fault {
     GROUP_CHANGE,
     /** Every group gets another number of replicas. */
     RESIZING,
-    REDEPLOY;
+    REDEPLOY,
+    /** Single links between a group's replicas are cut, some one way only, and so are a few that lead out of it. */
+    PARTIAL_PARTITION;
+
+    /** Those that any plan may have. Adding one changes the story of every seed. */
+    static final List<Fault> GENERAL = List.copyOf(EnumSet.range(KILL, REDEPLOY));
 
     /** Whether it damages what only a group's replica has. */
     boolean needsData() {

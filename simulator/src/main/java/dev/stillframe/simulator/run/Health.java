@@ -31,6 +31,7 @@ final class Health implements Observer {
     private final Set<Machine> everJoined = new HashSet<>();
     private final Spells<Calm> calms;
     private final Spells<String> freezes;
+    private final PartialPartitions partitions;
     private final List<List<Machine>> majorities = new ArrayList<>();
 
     private int joiningGroup = Topology.NO_GROUP;
@@ -41,6 +42,7 @@ final class Health implements Observer {
 
         calms = new Spells<>(cluster.timeline());
         freezes = new Spells<>(cluster.timeline());
+        partitions = new PartialPartitions(cluster, this::isSound, this::isMajority);
 
         cluster.observe(this);
         pollJoins();
@@ -94,6 +96,7 @@ final class Health implements Observer {
             }
         }
         calms.holdNow(now);
+        partitions.reassess(joiningGroup);
         // A machine that has left the cluster file may still hold calls.
         freezes.holdNow(IntStream.range(0, cluster.topology().nodes())
                 .mapToObj(cluster::machine)
@@ -111,7 +114,7 @@ final class Health implements Observer {
     }
 
     List<Circumstance> circumstances() {
-        List<Circumstance> all = new ArrayList<>();
+        List<Circumstance> all = new ArrayList<>(partitions.circumstances(SETTLE_MICROS));
         calms.forEach(SETTLE_MICROS, (calm, span) -> all.add(new Circumstance.Calm(calm.groups(), calm.nodes(), span)));
         freezes.forEach(0, (node, span) -> all.add(new Circumstance.Freeze(node, span)));
         return all;
@@ -129,12 +132,13 @@ final class Health implements Observer {
                 reassess();
             }
         }
+        partitions.reassess(joiningGroup);
         cluster.timeline().after(JOIN_POLL_MICROS, this::pollJoins);
     }
 
     /**
      * The replicas that owe their group's service, or none. A replica that they hear only in part may lead without
-     * being of use to all of them, so the group owes nothing then.
+     * being of use to all of them, so {@link PartialPartitions} says what the group owes then.
      */
     private List<Machine> majorityOf(int group) {
         Network network = cluster.network();
@@ -145,11 +149,7 @@ final class Health implements Observer {
             List<Machine> side = awake.stream()
                     .filter(machine -> areLinked(List.of(centre), List.of(machine)))
                     .toList();
-            List<Machine> sound = side.stream()
-                    .filter(machine -> machine.isRunning()
-                            && joined.contains(machine)
-                            && machine.drive().slownessMicros() == 0)
-                    .toList();
+            List<Machine> sound = side.stream().filter(this::isSound).toList();
             boolean clean = areLinked(side, side)
                     && awake.stream()
                             .filter(machine -> !side.contains(machine))
@@ -161,6 +161,12 @@ final class Health implements Observer {
             }
         }
         return List.of();
+    }
+
+    private boolean isSound(Machine machine) {
+        return machine.isRunning()
+                && joined.contains(machine)
+                && machine.drive().slownessMicros() == 0;
     }
 
     /** During a resizing, under the epoch before as well, which some replica may still go by. */
@@ -178,9 +184,7 @@ final class Health implements Observer {
         Network network = cluster.network();
         for (Machine one : some) {
             for (Machine other : others) {
-                if (one.node() != other.node()
-                        && !(network.delivers(one.node(), other.node(), 0)
-                                && network.delivers(other.node(), one.node(), 0))) {
+                if (!network.links(one.node(), other.node())) {
                     return false;
                 }
             }

@@ -131,6 +131,7 @@ final class Nemesis implements Observer {
             case GROUP_PAIR_CUT -> impose(LinkFault.cut(nodes(members), nodes(cluster.group(groupAfter(group)))));
             case RANDOM_PARTITION -> impose(cutWithin(cluster.machines(), someMachines(victim)));
             case ONE_WAY_CUT -> impose(LinkFault.cutOneWay(someNodes(victim), someNodes(victim)));
+            case PARTIAL_PARTITION -> cutLinks(members);
             case FLAKY_LINKS ->
                 impose(new LinkFault(
                         someNodes(victim),
@@ -243,6 +244,22 @@ final class Nemesis implements Observer {
         });
     }
 
+    private void cutLinks(List<Machine> members) {
+        long lengthMicros = dice.duration(2_500, 6_000);
+        Machine leader = cluster.leader(members.getFirst().group()).orElse(members.getFirst());
+        for (int cuts = dice.between(1, members.size()); cuts > 0; cuts--) {
+            Machine one = dice.chance(0.4) ? leader : dice.pick(members);
+            List<Machine> others = (dice.chance(0.8) ? members : cluster.machines())
+                    .stream().filter(other -> other.node() != one.node()).toList();
+            if (!others.isEmpty()) {
+                List<Machine> ends = dice.some(List.of(one, dice.pick(others)), 2);
+                Set<Integer> from = Set.of(ends.getFirst().node());
+                Set<Integer> to = Set.of(ends.getLast().node());
+                impose(dice.chance(0.6) ? LinkFault.cut(from, to) : LinkFault.cutOneWay(from, to), lengthMicros);
+            }
+        }
+    }
+
     private void runAhead(List<Machine> members) {
         LinkFault cut = cutWithin(cluster.machines(), members);
         impose(dice.chance(0.5) ? cut : LinkFault.lag(cut.from(), cut.to(), dice.duration(20, 200)));
@@ -264,8 +281,12 @@ final class Nemesis implements Observer {
     }
 
     private void impose(LinkFault fault) {
+        impose(fault, faultMicros());
+    }
+
+    private void impose(LinkFault fault, long lengthMicros) {
         cluster.network().add(fault);
-        after(faultMicros(), () -> cluster.network().remove(fault));
+        after(lengthMicros, () -> cluster.network().remove(fault));
     }
 
     private void pause(List<Machine> machines) {

@@ -55,13 +55,30 @@ public record Plan(
                 withReaders(topology, dice.split()),
                 limits,
                 dice.oneOf(4 << 20, 16 << 20),
-                dice.some(List.of(Fault.values()), dice.oneOf(1, 2, 3, 4, 6, 10, Fault.values().length)),
+                dice.some(Fault.GENERAL, dice.oneOf(1, 2, 3, 4, 6, 10, Fault.GENERAL.size())),
                 dice.chance(0.4) ? 1 : topology.groupBound(),
                 dice.duration(2_000, 7_000),
                 dice.duration(100, 1_500),
                 dice.duration(10, 80),
                 dice.chance(0.3) ? Rush.draw(dice) : null,
                 dice.chance(0.4) ? Habit.draw(dice) : null);
+    }
+
+    /** Few faults, most of them partial partitions, so that groups have time to settle under each. */
+    static Plan drawPartitioned(Dice dice) {
+        Topology voters = new Topology(dice.between(1, 2), dice.oneOf(3, 3, 3, 4, 5, 5, 7));
+        Plan usual = draw(dice);
+        return new Plan(
+                withReaders(voters, dice.split()),
+                usual.limits,
+                usual.heapBytes,
+                List.of(Fault.PARTIAL_PARTITION, Fault.PARTIAL_PARTITION, dice.pick(Fault.GENERAL)),
+                1,
+                dice.duration(7_000, 10_000),
+                dice.duration(1_500, 2_500),
+                dice.duration(15, 50),
+                null,
+                null);
     }
 
     /** None at all, followers, nodes with no vote, or both. */

@@ -27,6 +27,8 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One seed from start to verdict: deploy, a storm of calls and faults, recovery, an audit, and the checker. */
@@ -36,6 +38,7 @@ public final class Run {
 
     private static final long DELIVERY_WAIT_MICROS = 500_000;
     private static final int MOST_DELIVERY_WAITS = 20;
+    private static final int PARTITIONED_ONE_SEED_IN = 4;
 
     private final Dice dice;
     private final Dice alarmDice;
@@ -49,10 +52,10 @@ public final class Run {
     private final List<Violation> excused = new ArrayList<>();
     private final List<Circumstance> overwork = new ArrayList<>();
 
-    private Run(long seed) {
+    private Run(long seed, Function<Dice, Plan> plans) {
         dice = new Dice(new SplittableRandom(seed));
         alarmDice = new Dice(new SplittableRandom(~seed));
-        plan = Plan.draw(dice.split());
+        plan = plans.apply(dice.split());
         cluster = new SimulatedCluster(
                 plan.topology(), plan.limits(), plan.heapBytes(), dice.random().nextLong());
         recorder = new Recorder(cluster);
@@ -69,21 +72,45 @@ public final class Run {
 
     /** @param trace takes a line for each thing that happens, if it is given */
     public static Outcome of(long seed, @Nullable Consumer<String> trace) {
-        Run run = new Run(seed);
+        Run run = new Run(seed, Plan::draw);
+        run.judge(trace, () -> FollowRun.of(seed, run.coverage, trace));
+        if (seed % PARTITIONED_ONE_SEED_IN == 1) {
+            Outcome second = partitioned(seed, trace);
+            run.violations.addAll(second.violations());
+            run.excused.addAll(second.excused());
+            run.coverage.add(second.coverage());
+        }
+        return run.outcome(seed);
+    }
+
+    /** P8: the second cluster of some seeds, in which single links are cut. */
+    static Outcome partitioned(long seed, @Nullable Consumer<String> trace) {
+        Run run = new Run(-seed, Plan::drawPartitioned);
         if (trace != null) {
-            run.cluster.trace().follow(trace);
+            trace.accept("A second cluster has partial partitions: " + run.plan);
+        }
+        run.judge(trace, List::of);
+        return run.outcome(seed);
+    }
+
+    private void judge(@Nullable Consumer<String> trace, Supplier<List<Violation>> sequel) {
+        if (trace != null) {
+            cluster.trace().follow(trace);
         }
         try {
-            run.play();
-            run.violations.addAll(FollowRun.of(seed, run.coverage, trace));
+            play();
+            violations.addAll(sequel.get());
         } catch (GaveUpException e) {
-            run.violations.add(new Violation(Rule.RECOVERS, String.valueOf(e.getMessage())));
+            violations.add(new Violation(Rule.RECOVERS, String.valueOf(e.getMessage())));
         } catch (RuntimeException | AssertionError e) {
             StringWriter stack = new StringWriter();
             e.printStackTrace(new PrintWriter(stack));
-            run.violations.add(new Violation(Rule.NO_CRASH, stack.toString()));
+            violations.add(new Violation(Rule.NO_CRASH, stack.toString()));
         }
-        return new Outcome(seed, run.plan, run.cluster.trace().hash(), run.violations, run.excused, run.coverage);
+    }
+
+    private Outcome outcome(long seed) {
+        return new Outcome(seed, plan, cluster.trace().hash(), violations, excused, coverage);
     }
 
     private void play() {
