@@ -40,8 +40,7 @@ checkpoint had just begun, which reset the count of logged bytes long before the
 only part of an entry ([bug 249](bug-249-long-arguments-fill-window.md)).
 
 The log now counts as what it holds, from the moment that a leader adds a block. The script then passed six runs of six with
-`CALLS=13`. `KeptEntriesTest` shows the snapshots' part. The log's part has no test: none of the simulated scenarios that were
-tried came out differently without it.
+`CALLS=13`. `KeptEntriesTest` shows the snapshots' part. Its second case shows the log's, and was seen to fail without it.
 
 ## Cost
 

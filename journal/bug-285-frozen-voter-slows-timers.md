@@ -16,7 +16,7 @@ Every voter was asked for its status before and after each page, and a silent on
 
 ## Test
 
-It is only a matter of time, which no test may judge. The script failed before the fix.
+`ShardWatchTest` counts the questions, and was seen to fail with the silent node asked again. The script failed before the fix.
 
 ## Scripts
 

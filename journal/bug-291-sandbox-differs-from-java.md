@@ -20,7 +20,7 @@ updates from cluster version 3.
 
 ## Test
 
-`PlainJavaTest`, which also holds the answers of 0.2.0 for the runs that must give them.
+`PlainJavaTest`, which also holds the answers of 0.2.0 for the runs that must give them. All four cases were seen to fail without the fix.
 
 ## Scripts
 

@@ -16,7 +16,7 @@ That fix is undone, since this bug broke what had worked. Bug 279 has since been
 
 ## Test
 
-Only the scripts, which failed before.
+`HttpServerTest.aVerySlowReaderGetsAllOfAMegabyte`, which was seen to fail with that fix put back. The scripts failed before too.
 
 ## Scripts
 

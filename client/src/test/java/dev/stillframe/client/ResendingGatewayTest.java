@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.sun.net.httpserver.HttpServer;
 import dev.stillframe.client.MockNode.Step;
 import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -20,11 +22,16 @@ class ResendingGatewayTest {
         }
     }
 
+    /** The mock's server adds a {@code Date}, as a proxy does. That is no sign of a second try. */
     @Test
     void aGatewayThatListsNoTriesHidesNoRefusal() throws IOException {
-        assertThat(failure(ResendingGatewayTest::update, MockNode.refuse("bad_request"))
-                        .code())
-                .isEqualTo(Code.BAD_REQUEST);
+        for (Code code : List.of(Code.BAD_REQUEST, Code.NOT_FOUND, Code.UNAUTHORIZED)) {
+            assertThat(failure(
+                                    ResendingGatewayTest::update,
+                                    MockNode.refuse(code.name().toLowerCase(Locale.ROOT)))
+                            .code())
+                    .isEqualTo(code);
+        }
     }
 
     @Test

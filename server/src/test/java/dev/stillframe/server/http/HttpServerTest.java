@@ -15,6 +15,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpRequest;
@@ -57,6 +58,7 @@ class HttpServerTest {
                         };
                     case "/hold" -> (body, done) -> held.add(() -> done.accept(Reply.json(body)));
                     case "/large" -> (_, done) -> done.accept(Reply.json(new byte[256 << 10]));
+                    case "/megabyte" -> (_, done) -> done.accept(Reply.json(new byte[1 << 20]));
                     case "/huge" -> (_, done) -> done.accept(Reply.json(new byte[8 << 20]));
                     case "/vast" -> (_, done) -> done.accept(Reply.json(new byte[56 << 20]));
                     default -> throw new Refusal(Code.NOT_FOUND, "no such path");
@@ -460,6 +462,24 @@ class HttpServerTest {
     }
 
     @Test
+    void aVerySlowReaderGetsAllOfAMegabyte() {
+        budget.resize(64 << 20);
+        var client = new Client();
+        client.channel.config().setAutoRead(false).setOption(ChannelOption.SO_RCVBUF, 32 << 10);
+        client.channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(16 << 10));
+        client.send(post("/megabyte", ""));
+
+        until(() -> {
+            int before = client.received.length();
+            client.channel.read();
+            until(() -> client.received.length() > before || !client.channel.isOpen());
+            IntStream.range(0, 10).forEach(_ -> server.sweep());
+            return client.bodyLength() == 1 << 20 || !client.channel.isOpen();
+        });
+        assertThat(client.bodyLength()).isEqualTo(1 << 20);
+    }
+
+    @Test
     void aFullNodeKeepsAConnectionWhoseBodyIsArriving() {
         var upload = new Client().send("POST /echo HTTP/1.1\r\nContent-Length: 100003\r\n\r\n");
         until(() -> server.requestCount() == 1);
@@ -528,6 +548,10 @@ class HttpServerTest {
         String await(String text) {
             until(() -> received.indexOf(text) >= 0);
             return received.toString();
+        }
+
+        int bodyLength() {
+            return received.length() - received.indexOf("\r\n\r\n") - 4;
         }
 
         String awaitClose() {

@@ -107,6 +107,38 @@ class ScriptedBugsTest {
                     VOUCHING,
                     "aGroupThatThisNodeDoesNotKnowOfIsNot"),
             new Case(
+                    new PlantedBug(
+                            "Vouching: a group with no word passes",
+                            "runtime/frame/View.java",
+                            "&& touched.next(by.length) < 0",
+                            ""),
+                    VOUCHING,
+                    "aLiveGroupThatHasNoWordInTheFrameIsNot"),
+            new Case(
+                    new PlantedBug(
+                            "Vouching: a group that was left out passes",
+                            "runtime/frame/View.java",
+                            "&& areLive(touched)",
+                            ""),
+                    VOUCHING,
+                    "aGroupThatHasBeenLeftOutIsNot"),
+            new Case(
+                    new PlantedBug(
+                            "The log counts for nothing once a checkpoint has begun",
+                            "replica/Applier.java",
+                            "Math.max(loggedBytes, raft.logBytes())",
+                            "loggedBytes"),
+                    "KeptEntriesTest",
+                    "whatTheLogHoldsIsNeverOfferedToALongReply"),
+            new Case(
+                    new PlantedBug(
+                            "A move begins between a deployment's rounds",
+                            "across/move/Move.java",
+                            "|| Reservation.inForce(state, stamp) != null",
+                            ""),
+                    "RacingCommandsTest",
+                    "aDeploymentThatMeetsAMoveOrAReshardingIsDoneOrRefused"),
+            new Case(
                     new PlantedBug("Vouching: any frame passes", "runtime/frame/View.java", "frame == stable &&", ""),
                     VOUCHING,
                     "aLaterFrameIsNot"),

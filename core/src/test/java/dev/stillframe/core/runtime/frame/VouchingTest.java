@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.checkpoint.ManualHost;
 import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.frame.Anchors.Bound;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,18 @@ class VouchingTest {
     }
 
     @Test
+    void aLiveGroupThatHasNoWordInTheFrameIsNot() {
+        assertThat(vouchesAmong(groups(0, 1, 2), groups(0, 1))).isTrue();
+        assertThat(vouchesAmong(groups(0, 1, 2), groups(0, 2))).isFalse();
+    }
+
+    @Test
+    void aGroupThatHasBeenLeftOutIsNot() {
+        assertThat(vouchesAmong(groups(0), groups(0))).isTrue();
+        assertThat(vouchesAmong(groups(0), groups(0, 1))).isFalse();
+    }
+
+    @Test
     void aLaterFrameIsNot() {
         Choice choice = begin(word(1_200, 2, 1_000, 0));
 
@@ -81,6 +94,15 @@ class VouchingTest {
 
         assertThat(begin().judge(groups(0))).isEqualTo(Verdict.STAND);
         assertThat(begin().judge(groups(1))).isEqualTo(Verdict.WAIT);
+    }
+
+    /** For a stable frame that has the words of g0 and g1. */
+    private static boolean vouchesAmong(Heights live, Heights touched) {
+        Word[] words = {word(1_000, 2, 1_000, 0), word(1_000, 2, 1_000, 0)};
+        Bound[] dates = {Bound.NONE, Bound.NONE};
+        long frame = 1_000 * MS;
+        return new View(frame, words, words, frame, frame, live, 0, dates, dates, Bound.NONE, 0, 0, 0)
+                .vouchesFor(frame, words, 0, touched);
     }
 
     private void assertOnlyOneGroupStands(Word ofG0) {
