@@ -5,6 +5,7 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +38,16 @@ final class Simulation {
     }
 
     void send(Request request, @Nullable TestNode only, Consumer<Response> done) {
-        new Exchange(cluster, request, only == null ? this::anyNode : only::number, done).attempt();
+        new Exchange(cluster, request, only == null ? this::anyNode : _ -> only.number(), done).attempt();
     }
 
     /** A real client soon learns which nodes are down, so this one knows. */
-    private int anyNode() {
+    private int anyNode(Set<Integer> tried) {
         var running = cluster.machines().stream().filter(Machine::isRunning).toList();
-        return running.isEmpty()
-                ? 0
-                : running.get(random.nextInt(running.size())).node();
+        var fresh = running.stream()
+                .filter(machine -> !tried.contains(machine.node()))
+                .toList();
+        var choice = fresh.isEmpty() ? running : fresh;
+        return choice.isEmpty() ? 0 : choice.get(random.nextInt(choice.size())).node();
     }
 }

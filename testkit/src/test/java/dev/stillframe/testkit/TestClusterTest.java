@@ -61,6 +61,16 @@ class TestClusterTest {
     }
 
     @Test
+    @StillframeTest(value = Bank.class, groups = 1)
+    void aCallLeavesANodeThatIsCutOff(TestCluster cluster) {
+        cluster.groupOf("fees").follower().isolate();
+
+        for (long cents = 1; cents <= 60; cents++) {
+            assertThat(cluster.update(Accounts::deposit, new Deposit("ann", 1))).isEqualTo(cents);
+        }
+    }
+
+    @Test
     void aLambdaIsNotAMethod(TestCluster cluster) {
         assertThatThrownBy(() -> cluster.read((Read cx, String owner) -> 1, "ann"))
                 .hasMessageContaining("a reference to a service's method");
