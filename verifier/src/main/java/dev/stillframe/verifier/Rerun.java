@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a read again, with the code that a node runs it with, on nothing but proven rows. */
@@ -70,23 +71,31 @@ final class Rerun implements Source {
     Chain run(Proof.Call call, long frame) throws InvalidProof {
         Request request =
                 Request.read(call.service(), call.method(), call.argument().getBytes(UTF_8), null);
-        Chain.Opening bind = catalog -> Arguments.bind(request, catalog, settings.limits(), Chains.homeGroup(settings));
-        // Any release that knows the method will find its group, whose own release then takes over. But around a move
-        // some
-        // name a group that the read did not use.
         InvalidProof first = null;
-        for (Catalog catalog : catalogs.values()) {
-            if (binds(bind, catalog)) {
-                try {
-                    return runFrom(catalog, bind, call, frame);
-                } catch (InvalidProof e) {
-                    first = first == null ? e : first;
+        for (Chain.Opening bind : openingsOf(request)) {
+            // Any release that knows the method will find its group, whose own release then takes over.
+            // But around a move some name a group that the read did not use.
+            for (Catalog catalog : catalogs.values()) {
+                if (binds(bind, catalog)) {
+                    try {
+                        return runFrom(catalog, bind, call, frame);
+                    } catch (InvalidProof e) {
+                        first = first == null ? e : first;
+                    }
                 }
             }
         }
         throw first != null
                 ? first
                 : refused("no release that the proof names takes this call of " + call.service() + "." + call.method());
+    }
+
+    /** A node with no group picks a shard by the first group, which may have been one that is gone. */
+    private List<Chain.Opening> openingsOf(Request request) {
+        int home = Chains.homeGroup(settings);
+        return IntStream.iterate(home, group -> group >= (settings.hasGroup() ? home : 0), group -> group - 1)
+                .<Chain.Opening>mapToObj(near -> catalog -> Arguments.bind(request, catalog, settings.limits(), near))
+                .toList();
     }
 
     private Chain runFrom(Catalog catalog, Chain.Opening bind, Proof.Call call, long frame) throws InvalidProof {

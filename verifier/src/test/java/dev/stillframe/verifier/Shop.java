@@ -183,8 +183,12 @@ final class Shop {
     }
 
     static PublicKeys keysOf(SimulatedCluster cluster) {
+        return keysOf(cluster, cluster.topology());
+    }
+
+    static PublicKeys keysOf(SimulatedCluster cluster, Topology later) {
         return new PublicKeys(
-                cluster.topology(),
+                later,
                 IntStream.range(0, cluster.topology().nodes())
                         .mapToObj(node -> List.of(publicKey(cluster, node)))
                         .toList());

@@ -1,0 +1,35 @@
+package dev.stillframe.verifier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Seat;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.SimulatedCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class RemovedGroupTest {
+    @Test
+    void aReadersChoiceOfShardHoldsOnceTheFirstGroupIsGone() throws InvalidProof {
+        var cluster = SimulatedCluster.start(new Topology(3, 1).withReadersApart(1), Limits.DEFAULTS, 1);
+        cluster.deploy(Shop.FIRST, 1);
+        new TreeMap<>(Map.of("stock-0", 2, "stock-1", 1)).forEach((shard, group) -> {
+            cluster.administer(0, 3 - group, new Command.MoveShard(shard, group), _ -> {});
+            cluster.timeline().runFor(3_000_000);
+        });
+        byte[] answer = ((Answer) cluster.call(3, Shop.request("stock", "which", "null"))).json();
+
+        List<Seat> seats = cluster.topology().seats().stream()
+                .map(seat -> seat.group() == 0 ? seat.as(Seat.Kind.GONE) : seat)
+                .toList();
+        var keys = Shop.keysOf(cluster, new Topology(1, cluster.topology().version(), 3, 1, 1, seats));
+        Verified verified = new Verifier(keys, Limits.DEFAULTS, List.of(Shop.FIRST)).verify(answer);
+
+        assertThat(verified.heights()).containsOnlyKeys("g2");
+    }
+}
