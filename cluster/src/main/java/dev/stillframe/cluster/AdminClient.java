@@ -207,7 +207,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */
     public void drop(String name) {
-        int node = anyReady(config.members()).node();
+        int node = anyReadyOr(NodeStatus::leadsApart).node();
         succeed(node, request(node, "/v1/admin/drop").POST(BodyPublishers.ofString(name)), DEPLOY_TIMEOUT);
     }
 

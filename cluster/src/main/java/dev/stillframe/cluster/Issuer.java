@@ -41,7 +41,7 @@ final class Issuer {
                     Files.move(folder.path(), aside);
                 }
             }
-            folder.create(secrets, signingKey);
+            folder.create(signingKey);
             if (authority != null) {
                 authority.issue(folder, edition);
                 PrivateFile.write(
@@ -49,6 +49,8 @@ final class Issuer {
                         PrivateFile.read(path.resolve(ClusterFolder.AUTHORITY_CERTIFICATE)));
                 PrivateFile.write(folder.path().resolve(NodeFolder.OLDEST_EDITION), Integer.toString(oldestEdition));
             }
+            DataFolder.sync(folder.path());
+            folder.write(secrets);
             DataFolder.sync(folder.path());
             DataFolder.sync(path);
         } catch (IOException | GeneralSecurityException e) {

@@ -72,11 +72,12 @@ final class NewCluster {
         for (Member member : cluster.config().members()) {
             jobs.add(() -> {
                 NodeFolder node = cluster.node(member.node());
-                node.create(Secrets.of(secret), signingKeys.get(member.node()));
+                node.create(signingKeys.get(member.node()));
                 if (authority != null) {
                     authority.issue(node, 0);
                     PrivateFile.write(node.authorityCertificate(), authority.certificate());
                 }
+                node.write(Secrets.of(secret));
                 if (!seeded || !cluster.config().topology().isVoter(member.node())) {
                     node.format(null);
                 }

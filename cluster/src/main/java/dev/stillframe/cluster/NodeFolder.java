@@ -40,14 +40,18 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
         return cluster.node(member.node());
     }
 
-    /** Makes the folder, with its secrets, and no certificate or data. */
-    void create(Secrets secrets, byte[] signingKey) throws IOException {
+    /** Makes the folder, with its signing key and nothing else. */
+    void create(byte[] signingKey) throws IOException {
         Files.createDirectory(path);
         if (member.generation() > 0) {
             PrivateFile.write(path.resolve(GENERATION), Integer.toString(member.generation()));
         }
-        SecretsFile.write(path.resolve(CLUSTER_SECRET), secrets);
         PrivateFile.write(path.resolve(SIGNING_KEY), HexFormat.of().formatHex(signingKey));
+    }
+
+    /** The last of its keys, since a folder that has these counts as whole. */
+    void write(Secrets secrets) throws IOException {
+        SecretsFile.write(path.resolve(CLUSTER_SECRET), secrets);
     }
 
     /** Writes the data of a node whose group, if it has one, is new, and begins with {@code first} or nothing. A replica with no data is blank. */

@@ -169,7 +169,7 @@ public final class Rotation {
     }
 
     private void spread(String aim, Secrets secrets) throws IOException, GeneralSecurityException {
-        step(aim, node -> SecretsFile.write(node.path().resolve(NodeFolder.CLUSTER_SECRET), secrets));
+        step(aim, node -> node.write(secrets));
     }
 
     /** The first folder changes first, so it is the one that says how far a rotation has come. */

@@ -42,6 +42,8 @@ class GroupsApartTest {
 
             Cli.run("timers", "cancel", "--all", "--to", "front.note", "--cluster", folder)
                     .output();
+            assertThat(Cli.run("drop", "nothing", "--cluster", folder).complaint())
+                    .contains("deploy again first");
             Cli.run("deploy", jar, "--cluster", folder).output();
 
             nodes.awaitReady(TestCluster.PATIENCE);
