@@ -18,6 +18,7 @@ class HalfDroppedTest {
     private static final String SOURCE = """
             @Application(name = "shop", services = {Orders.class /*2 , Points.class, Stars.class 2*/}) class Shop {}
             @Service(name = "orders", shards = 2) class Orders {
+                public static int echo(Read cx, @ShardKey int n) { return n; }
                 @Exposed public static void plan(Update cx, @ShardKey int member) {
                     /*2 cx.sendAt(cx.now().plusSeconds(20), Stars::add, 1); 2*/
                 }
@@ -26,6 +27,8 @@ class HalfDroppedTest {
             @Service(name = "points", shards = 2) class Points {
                 static final Table<Integer, Integer> HELD = Table.of("held", Integer.class, Integer.class).shardedByKey();
                 @Exposed public static void give(Update cx, @ShardKey int member) { cx.put(HELD, member, 1); }
+                @Exposed public static void award(Update cx, @ShardKey int member) { cx.send(Stars::slowly, 300, Points::awarded, member); }
+                public static void awarded(Update cx, Integer member, Outcome<Integer> outcome) { cx.put(HELD, member, 1); }
                 public static int own(Read cx, Void none) { return cx.scan(HELD, null, null, 100).size(); }
                 @Exposed public static int count(Read cx, @ShardKey int any) {
                     return cx.askAll(Points::own, null).get().stream().mapToInt(each -> each).sum();
@@ -34,6 +37,7 @@ class HalfDroppedTest {
             @Service(name = "stars") class Stars {
                 static final Table<Integer, Integer> SUM = Table.of("sum", Integer.class, Integer.class);
                 public static void add(Update cx, int n) { cx.put(SUM, 0, cx.get(SUM, 0).orElse(0) + n); }
+                public static Integer slowly(Update cx, int calls) { for (int i = 0; i < calls; i++) { cx.call(Orders::echo, i); } add(cx, 1); return 1; }
                 @Exposed public static int count(Read cx) { return cx.get(SUM, 0).orElse(0); }
             }
             2*/
@@ -79,6 +83,28 @@ class HalfDroppedTest {
         }
 
         assertThat(outcomes).containsOnly("taken", "refused", "10", "0");
+    }
+
+    @Test
+    void aDroppedSenderIsToldWhatItsMessageWaitsFor() {
+        Stage stage = new Stage(FIRST, new Topology(2, 1), Limits.DEFAULTS, 256 << 20, 1);
+        stage.cluster.deploy(SECOND, 1);
+        stage.update(0, "points.award", 1).result();
+        stage.cluster.deploy(FIRST, 1);
+        assertThat(stage.await(stage.startDrop("points")).code()).isEqualTo("ok");
+
+        assertThat(((Failure) stage.cluster.tryDeploy(0, SECOND, 1)).message())
+                .contains("to stars", "a version that has stars, with an empty service in the place of points");
+        stage.cluster.deploy(
+                TestJars.compile(SOURCE.replace("/*2", "").replace("2*/", "").replace("Points.class", "Spare.class")
+                        + "@Service(name = \"spare\", shards = 2) class Spare {}"),
+                1);
+        stage.awaitOutcome(0, "stars.count", "{}", "1");
+        stage.runFor(3_000);
+        stage.cluster.deploy(SECOND, 1);
+        stage.runFor(1_000);
+
+        assertThat(stage.read(0, "points.count", 0).outcome()).isEqualTo("0");
     }
 
     private static void interruptDrop(Stage stage, String name, int afterMs) {

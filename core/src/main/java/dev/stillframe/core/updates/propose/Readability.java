@@ -153,6 +153,24 @@ final class Readability {
         }
     }
 
+    /** So would the outcome of one that a dropped service has sent. That is still to run, so no drop of its sender ends it. */
+    void requireNoSenderOf(List<String> dropped, Channel channel, Rows state) {
+        Shard sender = shard(channel.from());
+        if (sender != null && dropped.contains(sender.service().name())) {
+            String name = sender.service().name();
+            Leftovers.Service removed = Leftovers.of(state).serviceOf(channel.to());
+            String to = removed == null ? null : removed.name();
+            obstacles.putIfAbsent(
+                    name,
+                    name + ": was dropped, but its messages to " + channel.to() + " still wait to call it back; "
+                            + (to == null
+                                    ? "let them run first: see `stillframe messages list`"
+                                    : "first deploy a version that has " + to
+                                            + ", with an empty service in the place of " + name
+                                            + ", or `stillframe drop " + to + "`"));
+        }
+    }
+
     /** A timer or a failed message, which a rollback may leave for the version that can read it. */
     void tryKept(Channel channel, Letter letter) {
         if (rollback && keepsUnreadable) {

@@ -127,7 +127,7 @@ final class Reread {
             sources.add(() -> channel.waiting(state).map(letter -> () -> {
                 queued.requireNoneOf(dropped, channel.to());
                 if (letter.callback() != null) {
-                    queued.requireNoneOf(dropped, channel.from());
+                    queued.requireNoSenderOf(dropped, channel, state);
                 }
                 if (letter.wasTimer()) {
                     queued.tryKept(channel, letter);
