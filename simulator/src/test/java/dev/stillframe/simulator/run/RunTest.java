@@ -37,6 +37,11 @@ class RunTest {
     }
 
     @Test
+    void aMajorityElectsInTheMiddleOfAChangeOfSize() {
+        assertThat(Run.of(1_090, null).violations()).isEmpty();
+    }
+
+    @Test
     void theSeedsReachTheHardCases() {
         Coverage coverage = new Coverage();
         OUTCOMES.forEach(outcome -> coverage.add(outcome.coverage()));

@@ -48,6 +48,25 @@ class LostVotesTest {
         assertThat(walk(0)).contains("kept");
     }
 
+    /** From three to five the new replicas are never started, and from five to three the last is down. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aMajorityThatHasCaughtUpElectsWithoutThatReplica(int replicas) {
+        start(new Topology(1, replicas));
+        List<Machine> before = List.copyOf(cluster.machines());
+        Topology next = NextEpoch.resize(cluster.topology(), replicas == 3 ? 5 : 3);
+        cluster.begin(next);
+        before.forEach(machine -> machine.hear(next));
+        cluster.timeline().runFor(WHILE_MICROS);
+
+        cluster.machine(next.voting()).kill();
+        assertThat(cluster.awaitLeader(0).node()).isZero();
+        cluster.machine(0).kill();
+        cluster.timeline().runFor(1_000_000);
+
+        assertThat(put(1, "served")).isEqualTo("ok");
+    }
+
     @Test
     void aForcedElectionDoesNotReuseATermOfTheLostReplicas() {
         start(new Topology(2, 3));

@@ -106,7 +106,8 @@ final class Campaign implements Role {
         // Empty disks found a group only if there is no other disk, as at a first start.
         boolean founded = member.entries.lastIndex() > 0 || quorum.isEveryone();
         return (preVote || (member.log.isVoteDurable() && (hasLeapt || !mayLoseEntries())))
-                && ((quorum.isReached() && !mayBeOutdated() && (quorum.isAmple() || isWitnessed()))
+                && (quorum.isAmple()
+                        || (quorum.isReached() && !mayBeOutdated() && isWitnessed())
                         || (waiver.isActive() && quorum.isMajority() && unopposed && founded));
     }
 
