@@ -55,8 +55,25 @@ enters. Such a read refuses a token of those frames as `bad_token`. The group se
 `LostMajorityTest.aReadOfTheGroupRefusesATokenOfItsLostHistoryAndNoOther` was seen to fail before, and `forced-election-repeats-lost-run` now
 demands the refusal. It costs 16 bytes of that row for each such election. A token of those frames that never saw the group is refused too.
 
-A token is one frame, so it cannot say more. A client that first calls another group, or makes an update, gets a later token and is not told.
-Refusing those calls would break P8, or deny a retry its receipt. Nor is a group checked that only a call which has moved to another node enters.
+**Other calls took it still.** In `lost-token-taken`, written by a fixer (a model), each of these answered 0 to a token that had seen 1, which breaks P4:
+
+| The call | Now |
+|---|---|
+| An update of the group | Is `bad_token`, once it is known to have no receipt. So a retry still gets its first reply |
+| An update that reads the group, or a read that enters it in a call that moved | A `Conclusion` carries the lost times of the groups that it entered |
+| A call of a shard that has left the group since | A group that accepts a move takes over its source's lost times |
+
+A shard that came in the lost entries is empty, and any earlier token may have seen its rows elsewhere. So the lost time then reaches back to the
+beginning, as it does for a lost merge of a service that lay in several groups. That was shown only in the simulator.
+
+Six cases of `LostMajorityTest` (`soDoes…` and `aShardThatWasLostOnArrival…`) were seen to fail before. It costs a new form of one reply between
+nodes, sent only after such an election. A client with such a token can no longer get rid of it by an update of that group, and a group that has
+taken a shard from it refuses the token for its other shards too.
+
+**A call of other groups alone takes the token, and that is right.** Its answer is exact, and in a later frame. Refusing it would break P8 for
+every client that called during the outage. It gives a later token, though, with which the client is not told of its loss: a token is one frame,
+and cannot say more. An effect of a lost update stays in other groups without its cause, with or without tokens. That is the loss itself.
+The clients keep a refused token until `forgetToken`, since dropping it in silence would hide the loss.
 
 **A lost run that runs again** shows in the same script, and cannot be mended. The surviving disk holds a timer that has not run. Running it
 sends its message a second time, and not running it loses its rows, and nothing says which messages of the lost history it sent.

@@ -16,6 +16,7 @@ import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -507,6 +508,81 @@ class LostMajorityTest {
         }
     }
 
+    @Test
+    void soDoesAnUpdateUnlessItHasRun() {
+        stage.await(stage.startUpdate(CALLER, "orders.send", 1, "kept")).body();
+        String lost = loseTokenOfOrders();
+
+        assertThat(stage.updateAfter(lost, CALLER, "orders.send", 2, "new").code())
+                .isEqualTo("bad_token");
+        assertThat(stage.updateAfter(lost, CALLER, "orders.send", 1, "kept").code())
+                .isEqualTo("ok");
+        assertThat(stage.updateAfter(lost, CALLER, "audit.add", "{}", null).code())
+                .isEqualTo("ok");
+        assertThat(fresh(CALLER, "stock.got", "{}")).isEqualTo("[1]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoesACallThatReadsTheGroupFromAnotherNode(boolean update) {
+        cluster.deploy(
+                TestJars.compile(SOURCE.formatted(1)
+                        .replace(
+                                "class Orders {", "class Orders { public static int echo(Read cx, int n) { return n; }")
+                        .replace("class Stock {", """
+                class Stock {
+                    @Exposed public static int look(Update cx) { return cx.ask(Orders::echo, 1).get(); }
+                    @Exposed public static int walk(Read cx) {
+                        for (int key = 100; key < 120 && cx.get(GOT, key).isEmpty(); key++) {}
+                        return cx.ask(Orders::echo, 1).get();
+                    }
+                """)),
+                1);
+        String lost = loseTokenOfOrders();
+        Function<String, Stage.Reply> call = token -> update
+                ? stage.updateAfter(token, CALLER, "stock.look", "{}", null)
+                : stage.readAfter(token, CALLER, "stock.walk", "{}");
+
+        assertThat(call.apply(lost).code()).isEqualTo("bad_token");
+        assertThat(call.apply(tokenOf("orders.send")).outcome()).isEqualTo("1");
+    }
+
+    @Test
+    void soDoesAShardThatHasLeftTheGroupSince() {
+        String lost = loseTokenOfOrders();
+        move("orders", 0, 1);
+        move("orders", 1, 2);
+
+        assertThat(stage.readAfter(lost, CALLER, "orders.version", "{}").code()).isEqualTo("bad_token");
+        assertThat(stage.readAfter(tokenOf("orders.send"), CALLER, "orders.version", "{}")
+                        .code())
+                .isEqualTo("ok");
+        stage.assertUnharmed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aShardThatWasLostOnArrivalRefusesEveryEarlierToken(boolean merged) {
+        forEachKey("counts.add");
+        String earlier = tokenOf("counts.add");
+        lose(
+                () -> {
+                    move("counts-1", 1, 0);
+                    if (merged) {
+                        reshard(1);
+                    }
+                },
+                0);
+        force(0);
+        startAll();
+
+        assertThat(counts()).contains("0");
+        for (int key = 0; key < KEYS; key++) {
+            assertThat(stage.readAfter(earlier, CALLER, "counts.get", key).code())
+                    .isEqualTo("bad_token");
+        }
+    }
+
     /** It must be ready before the others hear of it, so they cannot be asked. */
     @Test
     void aNewGroupOnEmptyDisksDoesNotWaitForTheOthers() {
@@ -541,6 +617,20 @@ class LostMajorityTest {
                     @Exposed public static int get(Read cx, @ShardKey int key) { return cx.get(N, key).orElse(0); }
                 }
                 """);
+    }
+
+    /** The lost update sends no message. */
+    private String loseTokenOfOrders() {
+        String[] lost = new String[1];
+        lose(
+                () -> lost[0] = stage.update(CALLER, "orders.id", "{}")
+                        .body()
+                        .get("token")
+                        .asText(),
+                0);
+        force(0);
+        startAll();
+        return lost[0];
     }
 
     private String tokenOf(String call) {

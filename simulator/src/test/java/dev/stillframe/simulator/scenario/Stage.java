@@ -140,6 +140,25 @@ final class Stage {
         return reply;
     }
 
+    Reply updateAfter(String token, int node, String call, Object argument, String idempotencyKey) {
+        String[] name = call.split("\\.", 2);
+        return await(start(
+                node,
+                new Request(
+                        true,
+                        name[0],
+                        name[1],
+                        bytes(argument),
+                        token,
+                        0,
+                        Consistency.FRAME,
+                        idempotencyKey,
+                        false,
+                        false,
+                        Request.ANONYMOUS,
+                        true)));
+    }
+
     Reply startUpdate(int node, String call, Object argument, String idempotencyKey) {
         String[] name = call.split("\\.", 2);
         return start(node, Request.update(name[0], name[1], bytes(argument), idempotencyKey));

@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.Skew;
@@ -60,6 +61,10 @@ final class Arrivals {
             steps.take(move.shard(), move.bookmark().stamp(), edit -> {
                 if (runs(edit.state(), offer) && mayBegin(edit.state(), offer)) {
                     move.store(edit.state());
+                    // The shard may lack what its source's lost entries showed.
+                    if (LostTime.add(edit.state(), offer.deployment().lost())) {
+                        edit.place(Homes.of(edit.state()));
+                    }
                 }
             });
         }

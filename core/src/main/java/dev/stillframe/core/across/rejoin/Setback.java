@@ -12,7 +12,6 @@ import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * A group's row about its last election that may have lost entries. Such an election leaps to a new era of terms, so every
@@ -37,9 +36,13 @@ public record Setback(long era, long noticedAt) {
     public static void notice(WritableRows state, long term, long keptUntil, long now) {
         state.put(key(), new Encoder().varint(eraOf(term)).i64(now).toBytes());
         Deployment before = Deployment.of(state.get(Deployment.key()));
-        List<LostTime> lost = Stream.concat(before.lost().stream(), Stream.of(new LostTime(keptUntil, now)))
-                .toList();
+        List<LostTime> lost = LostTime.union(before.lost(), List.of(new LostTime(keptUntil, now)));
         state.put(Deployment.key(), before.apart(true).lost(lost).toBytes());
+    }
+
+    /** For a group whose lost entries held another group's rows. Any earlier frame may have shown those. */
+    static void noticeLostArrival(WritableRows state) {
+        var _ = LostTime.add(state, List.of(new LostTime(0, of(state).noticedAt())));
     }
 
     /** For a state that begins a new group, whose terms start from 0. */

@@ -124,6 +124,11 @@ final class Squaring {
         if (obstacle != null) {
             throw new Obstacle(obstacle);
         }
+        if (shards != null
+                && next < shards.size()
+                && shards.stream().anyMatch(shard -> shard.group() != node.group())) {
+            Setback.noticeLostArrival(edit.state());
+        }
         return true;
     }
 
@@ -188,6 +193,7 @@ final class Squaring {
                 if (shard.group() == node.group() && home.group() != node.group()) {
                     LostMoves.evict(edit.state(), shard, home);
                 }
+                noticeIfLost(ownership, home);
             }
         }
         if (!homes.equals(own.homes().moved())) {
@@ -198,6 +204,12 @@ final class Squaring {
             throw unsettled(unsettled);
         }
         return false;
+    }
+
+    private void noticeIfLost(Ownership ownership, Homes.Home home) {
+        if (!ownership.isHeld() && home.group() == node.group()) {
+            Setback.noticeLostArrival(edit.state());
+        }
     }
 
     /** The shards of a removed service keep their homes and rows for its return. */
@@ -221,6 +233,7 @@ final class Squaring {
                     unsettled = shard;
                 } else if (!ownership.isSettledAs(home)) {
                     homes = homes.with(shard, home);
+                    noticeIfLost(ownership, home);
                 }
                 if (ownership.isHeld() && home != null && home.group() != node.group()) {
                     left.add(shard);

@@ -68,9 +68,9 @@ public final class Catalog {
         return apart;
     }
 
-    /** Whether a frame may have shown entries of this catalog's group that are lost. */
-    public boolean hasLost(long frame) {
-        return !lost.isEmpty() && lost.stream().anyMatch(time -> time.holds(frame));
+    /** As {@link Deployment#lost}. */
+    public List<LostTime> lost() {
+        return lost;
     }
 
     /** Whether calls run on another catalog exactly as on this one. */

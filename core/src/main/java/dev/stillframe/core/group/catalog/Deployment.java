@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unconfirmed whether the group is new, and may have missed a deployment since its first state was copied
  * @param apart whether the group may have lost entries, and serves nothing until it agrees with the others again
- * @param lost one for each time that it has been apart
+ * @param lost one for each time that it has been apart, and those of the groups from which it has had shards
  */
 public record Deployment(List<Release> releases, Homes homes, boolean unconfirmed, boolean apart, List<LostTime> lost) {
     private static final int FORMAT = 2;

@@ -5,6 +5,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
+import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -88,13 +89,7 @@ public final class Chain {
 
     /** Once it has ended: refuses a token's frame if a group that it entered may have lost what that frame showed. */
     public void requireKept(long token) throws Refusal {
-        int group = groups.thatLost(token);
-        if (group != Topology.NO_GROUP) {
-            throw new Refusal(
-                    Code.BAD_TOKEN,
-                    Topology.groupName(group)
-                            + " lost its majority, and perhaps updates that this token has seen: go on without it");
-        }
+        LostTime.requireKept(groups.lost(), token);
     }
 
     /** Why its deadline was missed, as far as can be told. */
@@ -172,7 +167,7 @@ public final class Chain {
         Failure refusal = state.refusal();
         Budget spent = state.spent;
         if (refusal != null) {
-            return new Conclusion(refusal, true, heights(), spent, List.of());
+            return new Conclusion(refusal, true, heights(), spent, List.of(), List.of());
         }
         Call first = first();
         try {
@@ -180,9 +175,9 @@ public final class Chain {
             Result result = thrown != null
                     ? thrown
                     : new Result.Value(tree.convertResult(first, codec -> codec.toBytes(first.value)));
-            return new Conclusion(result, false, heights(), spent, readings());
+            return new Conclusion(result, false, heights(), spent, readings(), groups.lost());
         } catch (Refusal e) {
-            return new Conclusion(e.failure(), true, heights(), spent, List.of());
+            return new Conclusion(e.failure(), true, heights(), spent, List.of(), List.of());
         }
     }
 

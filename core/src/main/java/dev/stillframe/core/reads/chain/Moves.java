@@ -54,7 +54,7 @@ final class Moves {
     /** Ends a call as it ended where it went. This decodes its result, so it belongs in a pass. */
     static void adopt(CallTree tree, Call call, Conclusion conclusion) {
         ChainState chain = tree.state;
-        tree.groups.heights().addAll(conclusion.heights());
+        tree.groups.adopt(conclusion);
         Failure refusal = conclusion.refusal();
         if (refusal != null) {
             chain.refuse(refusal);

@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Invocation;
+import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.runtime.call.Code;
@@ -44,6 +45,7 @@ final class TouchedGroups {
     private Heights heights;
     private final List<Integer> guessed = new ArrayList<>(0);
     private boolean callsAway;
+    private List<LostTime> lostElsewhere = List.of();
 
     /** A group whose code the chain awaits, and whose jar may never come here. */
     private int lackingJar = Topology.NO_GROUP;
@@ -128,6 +130,7 @@ final class TouchedGroups {
         Arrays.fill(running, null);
         heights = new Heights(catalogs.length);
         guessed.clear();
+        lostElsewhere = List.of();
     }
 
     /** Of the groups that are confirmed, and those that moved calls entered. */
@@ -140,15 +143,21 @@ final class TouchedGroups {
         return IntStream.range(0, catalogs.length).filter(group -> catalogs[group] != null);
     }
 
-    /** Once all are confirmed: a group that may have lost what it showed at a frame, or {@link Topology#NO_GROUP}. */
-    int thatLost(long frame) {
-        for (int group = 0; group < catalogs.length; group++) {
-            Catalog catalog = catalogs[group];
-            if (catalog != null && catalog.hasLost(frame)) {
-                return group;
+    /** Takes in the groups that a moved call entered. */
+    void adopt(Conclusion conclusion) {
+        heights.addAll(conclusion.heights());
+        lostElsewhere = LostTime.union(lostElsewhere, conclusion.lost());
+    }
+
+    /** Once all are confirmed: their lost times, and those of the groups that moved calls entered. */
+    List<LostTime> lost() {
+        List<LostTime> lost = lostElsewhere;
+        for (Catalog catalog : catalogs) {
+            if (catalog != null) {
+                lost = LostTime.union(lost, catalog.lost());
             }
         }
-        return Topology.NO_GROUP;
+        return lost;
     }
 
     /** Why a group that was entered holds the chain up, if one does. */

@@ -206,6 +206,7 @@ final class CallJob implements Job {
         if (ready == null || cut.holdsMessagesOf(ready.execution())) {
             return false;
         }
+        trial.requireKept(cut, ticket.forward().after());
         Room.checkCall(leading, cut, ready);
         if (key != null) {
             cut.keyRoom().checkAfterRun(request.service(), ready);

@@ -5,6 +5,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.run.Budget;
@@ -233,6 +234,14 @@ final class Trial implements Answers {
             claim(cut, current, false);
         }
         return ready;
+    }
+
+    /** Once it is ready: refuses a token's frame if this group, or one that it read, may have lost what that frame showed. */
+    void requireKept(Cut cut, long token) throws Refusal {
+        LostTime.requireKept(cut.run().catalog().lost(), token);
+        for (Conclusion answer : used) {
+            LostTime.requireKept(answer.lost(), token);
+        }
     }
 
     private boolean awaitsOthers(Try attempt, Cut cut) {
