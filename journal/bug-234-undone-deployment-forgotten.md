@@ -17,7 +17,9 @@ Every group agrees to a release before any runs it, so each records it then (`Of
 becomes a past release at the next activation. A deployment that ends before its second round takes its offer back, unless an earlier
 try had made it too. That holds wherever the bytes go, also to a group's failed messages.
 
-If the deploying node dies before it can take an offer back, a version that never ran stays on record there.
+If the deploying node dies before it can take an offer back, a version that never ran stays on record there, like one that ran and stored
+nothing. In `dead-deployment-refuses-updates`, later versions with other types for its field and its handler were deployed and rolled back beside
+their rows and timers. The record refused nothing, but the version's fence did: see [bug 334](bug-334-dead-deployment-refuses-updates.md).
 
 ## Test
 

@@ -89,6 +89,23 @@ class InterruptedCommandsTest {
         assertThat(writeOff(1).message()).contains("may have put points in g1");
     }
 
+    @Test
+    void theFenceOfADeadDeploymentEndsWithTheNextOne() {
+        stage.cluster.deploy(WITH_POINTS, 1);
+        byte[] dead = TestJars.compile(SOURCE.formatted(", Points.class")
+                .replace("class Points {", "class Points { public static void pay(Update cx, Integer cents) {}"));
+        stage.administer(0, 1, new Command.Install(new Release("shop", Release.versionOf(dead), 1), dead));
+        stage.runFor(5_000);
+
+        stage.cluster.deploy(TestJars.compile(SOURCE.formatted(", Points.class").replace("class Points {", """
+                class Points {
+                    @Exposed public static void plan(Update cx) { cx.sendAt(cx.now().plusSeconds(60), Points::pay, 5.0); }
+                    public static void pay(Update cx, Double cents) {}
+                """)), 1);
+
+        assertThat(stage.update(1, "points.plan", "{}").code()).isEqualTo("ok");
+    }
+
     /** g0 misses the second round. */
     private void moveHalfDeployedShard() {
         var release = new Release("shop", Release.versionOf(WITH_POINTS), 1);

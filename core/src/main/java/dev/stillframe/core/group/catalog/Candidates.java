@@ -68,12 +68,17 @@ public final class Candidates {
         store(state, List.of());
     }
 
-    /** Forgets a release that is activated, and those of its application whose deployments seem to have ended. */
-    public static void activated(WritableRows state, Release release, long stamp) {
+    /**
+     * Forgets a release that is activated, and those of its application whose deployments seem to have ended.
+     *
+     * @param reserved whether it held the group, so that any other must begin again
+     */
+    public static void activated(WritableRows state, Release release, long stamp, boolean reserved) {
         remove(
                 state,
                 other -> other.release().equals(release)
-                        || (other.release().application().equals(release.application()) && !other.isFencedAt(stamp)));
+                        || (other.release().application().equals(release.application())
+                                && (reserved || !other.isFencedAt(stamp))));
     }
 
     private static void remove(WritableRows state, Predicate<Candidate> which) {

@@ -267,7 +267,7 @@ final class DeployJob implements Job {
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));
         }
-        Candidates.activated(cut.writes(), release, cut.stamp());
+        Candidates.activated(cut.writes(), release, cut.stamp(), reserves(cut));
         if (deployed != null && cut.run().regime().version() >= Version.THIRD) {
             RolledBackFields.note(cut.writes(), deployed, placement);
             RivalReleases.replaced(
