@@ -14,15 +14,18 @@ Each group answers at its own moment, and nothing compared where the shards lay.
 ## Fix
 
 `ShardWatch` notes each group's shards before and after it asks, and the command fails if they differ. `TriageJob` is `unavailable` if it has
-passed over a message. A shard that moves away and back within one request is still missed.
+passed over a message.
+
+A shard that moved away and back within one request was still missed, as `cancel-all-misses-returning-shard` showed. So it also compares how often
+each group's shards have moved, which is the new gauge `shard_moves`.
 
 ## Test
 
-`TimersBesideMoveTest`, seen to fail without the fix.
+`TimersBesideMoveTest` and `ShardWatchTest`, each seen to fail without the fix.
 
 ## Scripts
 
-`cancel-all-misses-moving-shard` passes, also with `CONTROL=1`.
+`cancel-all-misses-moving-shard` and `-returning-shard` pass, also with `CONTROL=1`.
 
 ## Cost
 

@@ -154,6 +154,11 @@ public record NodeStatus(Member member, JsonNode json) {
                 .toList();
     }
 
+    /** How often the shards of its group have moved, or -1 from a node of release 0.2.0. */
+    long shardMoves() {
+        return json.path("gauges").path("shard_moves").asLong(-1);
+    }
+
     /** Its cluster clock, to the millisecond. */
     public long clockMicros() {
         return json.path("stamp").asLong() + json.path("lag_ms").asLong() * 1000;

@@ -8,10 +8,16 @@ import java.util.TreeMap;
 
 /** Tells a command that asks each group at its own moment whether a shard has moved meanwhile, and so may have been in none. */
 final class ShardWatch {
+    private record Held(Set<String> names, long moves) {
+        boolean differsFrom(Held other) {
+            return !names.equals(other.names) || (moves >= 0 && other.moves >= 0 && moves != other.moves);
+        }
+    }
+
     private final ClusterConfig config;
     private final AdminClient admin;
     private List<Member> asked;
-    private Map<Integer, Set<String>> shards;
+    private Map<Integer, Held> shards;
 
     ShardWatch(ClusterConfig config, AdminClient admin) {
         this.config = config;
@@ -22,25 +28,26 @@ final class ShardWatch {
 
     /** The groups whose shards have changed since it last looked. */
     List<Integer> changedGroups() {
-        Map<Integer, Set<String>> before = shards;
+        Map<Integer, Held> before = shards;
         shards = look();
-        return shards.keySet().stream()
-                .filter(group -> before.containsKey(group) && !before.get(group).equals(shards.get(group)))
+        return shards.entrySet().stream()
+                .filter(now -> now.getValue().differsFrom(before.getOrDefault(now.getKey(), now.getValue())))
+                .map(Map.Entry::getKey)
                 .toList();
     }
 
     /** By the word of each group's replica that has come furthest. A silent node takes seconds, and is asked only once. */
-    private Map<Integer, Set<String>> look() {
+    private Map<Integer, Held> look() {
         List<NodeStatus> nodes =
                 admin.survey(asked).stream().filter(node -> !node.isDown()).toList();
         asked = nodes.stream().map(NodeStatus::member).toList();
-        Map<Integer, Set<String>> found = new TreeMap<>();
+        Map<Integer, Held> found = new TreeMap<>();
         nodes.stream()
                 .filter(node -> node.height() > 0)
                 .sorted(Comparator.comparingLong(NodeStatus::height))
                 .forEach(node -> {
                     int group = config.topology().groupOf(node.member().node());
-                    found.put(group, Set.copyOf(node.shardsOf(group)));
+                    found.put(group, new Held(Set.copyOf(node.shardsOf(group)), node.shardMoves()));
                 });
         return found;
     }

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ShardWatchTest {
     private final List<HttpServer> nodes = new ArrayList<>();
     private volatile String shard = "a";
+    private volatile String gauges = "{}";
 
     @AfterEach
     void stop() {
@@ -43,6 +44,23 @@ class ShardWatchTest {
         assertThat(toLive).hasValue(4);
     }
 
+    @Test
+    void itSeesAShardThatHasLeftAndReturned(@TempDir Path dir) throws IOException {
+        ClusterPlan plan = ClusterPlan.loopback(1, 1, 7000).withReaders(0);
+        ClusterFolder folder = plan.withFirstPort(FreePorts.find(plan.ports())).create(dir);
+        serve(folder.config(), 0, 200);
+
+        try (var admin = new AdminClient(folder)) {
+            // Its first look is at a node of release 0.2.0, which has no such gauge.
+            var watch = new ShardWatch(folder.config(), admin);
+            gauges = "{\"shard_moves\":1}";
+            assertThat(watch.changedGroups()).isEmpty();
+            gauges = "{\"shard_moves\":3}";
+            assertThat(watch.changedGroups()).containsExactly(0);
+            assertThat(watch.changedGroups()).isEmpty();
+        }
+    }
+
     /** Returns its count of requests. */
     private AtomicInteger serve(ClusterConfig config, int node, int status) throws IOException {
         var requests = new AtomicInteger();
@@ -51,7 +69,9 @@ class ShardWatchTest {
         nodes.add(server);
         server.createContext("/", exchange -> {
             requests.incrementAndGet();
-            byte[] body = ("{\"role\":\"leader\",\"height\":1,\"services\":{\"" + shard + "\":0}}").getBytes(UTF_8);
+            byte[] body = ("{\"role\":\"leader\",\"height\":1,\"services\":{\"" + shard + "\":0},\"gauges\":" + gauges
+                            + "}")
+                    .getBytes(UTF_8);
             exchange.sendResponseHeaders(status, body.length);
             exchange.getResponseBody().write(body);
             exchange.close();

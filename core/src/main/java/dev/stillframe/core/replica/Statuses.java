@@ -106,6 +106,7 @@ final class Statuses {
         protocols.feeds.gauges(gauges::put);
         gauges.put(
                 "quarantined_calls", (long) protocols.serviceJobs.quarantine().size());
+        gauges.put("shard_moves", movesOfOwnShards(node, protocols.catalogs.newest()));
         gauges.put("loaded_releases", protocols.catalogs.loadedCount());
         gauges.put("loaded_release_bytes", protocols.catalogs.loadedBytes());
         gauges.put("call_bytes", node.memory().heldBytes());
@@ -114,6 +115,14 @@ final class Statuses {
             VoterStatuses.gauges(protocols.voter, gauges);
         }
         return gauges;
+    }
+
+    /** It rises when a shard has left the node's group and come back. */
+    private static long movesOfOwnShards(Node node, Catalog catalog) {
+        return catalog.shards().stream()
+                .filter(shard -> shard.group() == node.group())
+                .mapToLong(shard -> catalog.homes().epochOf(shard.name()))
+                .sum();
     }
 
     private static List<String> warnings(Node node, Protocols protocols) {
