@@ -9,8 +9,12 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Equipment;
+import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.state.Draft;
+import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Response;
@@ -81,6 +85,43 @@ class ComingAndGoingGroupsTest {
         move("points", 1, 2);
         cluster.machine(1).kill();
         assertThat(writeOff(0, 1).body().get("waiting")).isEmpty();
+    }
+
+    @Test
+    void norDoesAGroupThatWasAddedSince() {
+        var release = new Release("shop", Release.versionOf(WITH_POINTS), 1);
+        for (int group = 0; group < 3; group++) {
+            stage.administer(0, group, new Command.Install(release, WITH_POINTS));
+        }
+        stage.administer(0, 1, new Command.Activate(release));
+        stage.runFor(5_000);
+        cluster.foundGroupsFrom(cluster.machine(0));
+        cluster.begin(NextEpoch.addGroups(cluster.topology(), 1)).forEach(Machine::start);
+        announce();
+
+        assertThat(writeOff(3, 1).message()).contains("may have put points in g1");
+
+        cluster.deploy(WITH_POINTS, 1);
+        move("points", 1, 2);
+        assertThat(writeOff(3, 1).body().get("waiting")).isEmpty();
+    }
+
+    /** So is one that release 0.2.0 added, which told it of none. */
+    @Test
+    void aGroupThatRunsIsToldOfRemovedServicesButTakesNoneOfItsOwnForOne() {
+        Draft told = Snapshot.EMPTY.edit();
+        new Leftovers(
+                        List.of(),
+                        List.of(
+                                new Leftovers.Service("till", List.of("till"), 0, true),
+                                new Leftovers.Service("points", List.of("points"), 1, false)))
+                .store(told);
+
+        stage.administer(0, 2, new Command.Equip(Equipment.sharedRows(told), true))
+                .body();
+
+        assertThat(writeOff(2, 1).message()).contains("g1 keeps rows or messages of a removed service, points");
+        assertThat(stage.await(stage.startDrop("till")).code()).isEqualTo("not_found");
     }
 
     @Test
@@ -172,6 +213,16 @@ class ComingAndGoingGroupsTest {
 
         assertThat(Deployment.isUnconfirmed(restoration.firstCheckpoint(founded).state()))
                 .isTrue();
+    }
+
+    @Test
+    void aGroupCountsAShardThatHasLeftAndReturned() {
+        move("till", 0, 1);
+        move("till", 1, 0);
+
+        assertThat(cluster.machines())
+                .extracting(machine -> machine.replica().status().gauges().get("shard_moves"))
+                .containsExactly(2L, 0L, 0L);
     }
 
     private static byte[] withPoints(int version) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,6 +108,24 @@ class HalfDroppedTest {
         stage.runFor(1_000);
 
         assertThat(stage.read(0, "points.count", 0).outcome()).isEqualTo("0");
+    }
+
+    /** The group could then be removed, and with it the only sign that the drop is unfinished. */
+    @Test
+    void noShardTakesItsTimersOutOfAGroupThatHasYetToDropThem() {
+        Stage stage = new Stage(FIRST, new Topology(2, 1), Limits.DEFAULTS, 256 << 20, 1);
+        stage.cluster.deploy(SECOND, 1);
+        stage.cluster.deploy(FIRST, 1);
+        var stars = new Leftovers(List.of(), List.of(new Leftovers.Service("stars", List.of("stars"), 0, false)));
+        stage.administer(0, 1, new Command.Reserve(Reservation.holderOfDrop("stars")));
+        stage.administer(0, 1, new Command.Condemn("stars", stars)).body();
+        stage.runFor(5_000);
+        var move = new Command.MoveShard("orders-1", 0);
+
+        assertThat(stage.administer(0, 1, move).message()).contains("`stillframe drop stars`");
+
+        assertThat(stage.await(stage.startDrop("stars")).code()).isEqualTo("ok");
+        assertThat(stage.administer(0, 1, move).code()).isEqualTo("ok");
     }
 
     private static void interruptDrop(Stage stage, String name, int afterMs) {

@@ -63,7 +63,7 @@ public final class Restoration {
     /** The new cluster counts its epochs anew, and nobody will finish the removal of a group there. */
     private static Snapshot withNoRemoval(Snapshot state) {
         Draft draft = state.edit();
-        Retirement.endBefore(draft, Long.MAX_VALUE);
+        Retirement.forget(draft);
         Setback.forget(draft);
         return draft.commit();
     }

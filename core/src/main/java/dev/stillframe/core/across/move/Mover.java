@@ -2,6 +2,7 @@ package dev.stillframe.core.across.move;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
@@ -201,6 +202,13 @@ public final class Mover {
                                 + " would be left behind: first deploy a version that has it, or `stillframe drop "
                                 + table + "`");
             }
+        }
+        List<String> halfDropped = Condemned.all(state);
+        if (!halfDropped.isEmpty()) {
+            throw staysHere(
+                    shard.name(),
+                    "it may have timers that a drop has yet to delete: first finish with `stillframe drop "
+                            + halfDropped.getFirst() + "`");
         }
         var move = new Move(
                 shard.name(),

@@ -64,13 +64,19 @@ public final class Retirement {
     }
 
     /** Ends those of earlier epochs. */
-    public static void endBefore(WritableRows state, long epoch) {
+    private static void endBefore(WritableRows state, long epoch) {
         if (hasBegun(state) && epochOf(state) < epoch) {
             state.delete(key());
         }
         if (WrittenOff.of(state).epoch() < epoch) {
             state.delete(WrittenOff.key());
         }
+    }
+
+    /** Ends all, also one that names no epoch. */
+    public static void forget(WritableRows state) {
+        state.delete(key());
+        state.delete(WrittenOff.key());
     }
 
     static void endIfPassedOver(Rows certified, Node node, Steps steps) {

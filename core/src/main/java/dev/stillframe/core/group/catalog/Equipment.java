@@ -14,6 +14,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The rows that all groups have alike, which a new group copies from an older one. Its first state has them as they were when
@@ -55,13 +56,13 @@ public final class Equipment {
     }
 
     /**
-     * Does nothing in a group that has been equipped.
+     * A group that has been equipped takes only the removed services that it has never known, as when release 0.2.0 added it.
      *
      * @param place takes the group's new word on where shards lie, and ends its block
      * @throws Refusal with {@link Code#CONFLICT} if it lacks a jar
      */
-    public static Answer take(WritableRows state, List<Entry> rows, boolean last, Consumer<Homes> place)
-            throws Refusal {
+    public static Answer take(
+            WritableRows state, Catalog catalog, List<Entry> rows, boolean last, Consumer<Homes> place) throws Refusal {
         // A new group on empty volumes has no first state, and so no mark.
         boolean awaited = Deployment.isUnconfirmed(state)
                 || (Deployment.of(state.get(Deployment.key())).releases().isEmpty()
@@ -70,6 +71,8 @@ public final class Equipment {
             replace(state, rows, place);
         } else if (awaited) {
             rows.forEach(row -> state.put(row.key(), row.value()));
+        } else if (last) {
+            learnRemoved(state, catalog, rows);
         }
         return new Answer(Json.object(out -> out.writeBooleanField("result", true)));
     }
@@ -80,6 +83,19 @@ public final class Equipment {
                 .filter(row -> Arrays.equals(row.key(), Deployment.key()))
                 .flatMap(row -> Deployment.of(row.value()).homes().moved().values().stream())
                 .anyMatch(home -> home.group() == group);
+    }
+
+    /** The rows may be from before a deployment that brought a service back. */
+    private static void learnRemoved(WritableRows state, Catalog catalog, List<Entry> rows) {
+        Draft told = Snapshot.EMPTY.edit();
+        rows.forEach(row -> told.put(row.key(), row.value()));
+        Leftovers before = Leftovers.of(state);
+        Leftovers after = before.knowing(Leftovers.of(told).services().stream()
+                .filter(removed -> catalog.service(removed.name()) == null)
+                .toList());
+        if (!after.equals(before)) {
+            after.store(state);
+        }
     }
 
     private static void replace(WritableRows state, List<Entry> rows, Consumer<Homes> place) throws Refusal {
@@ -101,8 +117,8 @@ public final class Equipment {
     }
 
     private static List<Entry> rowsOf(Rows state) {
-        return SHARED.stream()
-                .flatMap(space -> StateKeys.under(state, space.key().toBytes(), Integer.MAX_VALUE).stream())
-                .toList();
+        Stream<Entry> whole = SHARED.stream()
+                .flatMap(space -> StateKeys.under(state, space.key().toBytes(), Integer.MAX_VALUE).stream());
+        return Stream.concat(whole, PossibleHome.rowsOf(state)).toList();
     }
 }

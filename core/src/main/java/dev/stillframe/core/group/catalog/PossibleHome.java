@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param attempt names that try. Each has rows of its own, since one may fail while another goes on
  */
 public record PossibleHome(int group, String shard, long attempt) {
+    private static final byte[] SPACE = StateKeys.Space.RESERVATION.key().toBytes();
+
     public static PossibleHome of(Shard shard, long attempt) {
         return new PossibleHome(shard.group(), shard.name(), attempt);
     }
@@ -54,12 +57,14 @@ public record PossibleHome(int group, String shard, long attempt) {
     }
 
     /** The row with the space's bare key is the {@link Reservation}. */
+    static Stream<Entry> rowsOf(Rows state) {
+        return StateKeys.under(state, SPACE, Integer.MAX_VALUE).stream().filter(row -> row.key().length > SPACE.length);
+    }
+
     private static List<PossibleHome> all(Rows state) {
-        byte[] space = StateKeys.Space.RESERVATION.key().toBytes();
-        return StateKeys.under(state, space, Integer.MAX_VALUE).stream()
+        return rowsOf(state)
                 .map(Entry::key)
-                .filter(key -> key.length > space.length)
-                .map(key -> read(new Decoder(key, space.length, key.length - space.length)))
+                .map(key -> read(new Decoder(key, SPACE.length, key.length - SPACE.length)))
                 .toList();
     }
 

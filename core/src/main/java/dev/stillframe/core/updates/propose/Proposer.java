@@ -257,7 +257,11 @@ public final class Proposer {
                 new RequestJob(
                         ticket,
                         cut -> Equipment.take(
-                                cut.writes(), equip.rows(), equip.last(), homes -> cut.add(new Item.Place(homes))));
+                                cut.writes(),
+                                cut.run().catalog(),
+                                equip.rows(),
+                                equip.last(),
+                                homes -> cut.add(new Item.Place(homes))));
             case Command.Reserve reserve ->
                 new ReserveJob(ticket, reserve.holder(), new TurnWait(node, reserve.holder()));
             case Command.Renew renew -> new RenewalJob(ticket, renew.holder());

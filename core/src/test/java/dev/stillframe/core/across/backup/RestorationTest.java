@@ -2,10 +2,13 @@ package dev.stillframe.core.across.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.ledger.Tally;
+import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Snapshot;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -46,6 +49,19 @@ class RestorationTest {
         AppliedBlock added = AppliedBlock.of(Founding.checkpointOf(Founding.of(restored)));
 
         assertThat(countOf(added)).isGreaterThanOrEqualTo(countOf(restored));
+    }
+
+    /** It named no epoch. */
+    @Test
+    void aRemovalThatTheLastReleaseBeganEnds() {
+        Draft state = Snapshot.EMPTY.edit();
+        state.put(StateKeys.Space.RETIRED.key().toBytes(), new byte[Long.BYTES]);
+        AppliedBlock saved = AppliedBlock.of(
+                Restoration.opening(Header.origin(Snapshot.EMPTY), 1, 1, new Tally(0, 0, 0, 0), state.commit()));
+
+        var restored = new Restoration(1, List.of(saved.header()), random).firstCheckpoint(saved);
+
+        assertThat(Retirement.hasBegun(restored.state())).isFalse();
     }
 
     private static long countOf(AppliedBlock block) {
