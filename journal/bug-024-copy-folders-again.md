@@ -28,7 +28,11 @@ Waiting for another group before the first election was the other way. It would 
 other group has nothing to tell.
 
 **What is left.** The first files of a restored cluster hold the applications. If they are put back while every other node stops too,
-no sign is left, as with any old copy of all of a group's disks.
+no sign is left, as with any old copy of all of a group's disks. `restored-files-swallow-messages` shows it, and is expected to fail: two messages
+that were acknowledged afterwards never ran.
+
+Keeping every group apart at its first start from a stored state was tried, and the script passed. But an honestly restored group then
+refused all calls while another had not started, which breaks P8 for an ordinary restore. So it was dropped.
 
 ## Test
 

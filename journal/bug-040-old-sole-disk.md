@@ -19,6 +19,10 @@ waits, for up to 20 s, while any node is in the middle of connecting to it.
 and gave an old value as fresh. Its disk, its file and all that it hears are then those of an ordinary restart of a group of
 one, which must serve. So no rule can tell the two apart, short of never restarting such a group without an operator.
 
+A third look, by a fixer (a model), found no way either, and built none. A mark beside the folder goes back with the host. The time that it was
+down is that of a long outage. A token of a frame that it never made would give it away, but the script's calls have none. Keys that change with the
+growth would not, since loopback needs none, and the old disk takes the old ones.
+
 ## Test
 
 `ResizingTest.aDiskFromBeforeTheGroupGrewLosesNoUpdateWhileItsPeersAreUp` and

@@ -45,3 +45,4 @@ The script passes by the refusal, also with `CONTROL=1`. An honest upgrade needs
 **What is left.** If the struck group exchanged no message with this one, and held unsharded services, or a part of only a few keys, the data
 has no trace of it: 0.1.0 stores no other group's height, stamp or number. Its bytes are those of an honest cluster with an empty shard.
 Asking for the word at every empty shard was tried on real processes, and refused the honest upgrade of `upgrade-old-verifier`. The struck group's folder is not touched.
+`struck-out-group-leaves-no-trace` shows what is left, and is expected to fail.
