@@ -8,9 +8,11 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Response;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WideProofsTest {
     /** Every job of a worker takes as long as a wide proof's rows do. */
@@ -29,6 +31,25 @@ class WideProofsTest {
                 .filteredOn(Failure.class::isInstance)
                 .isNotEmpty()
                 .allMatch(response -> ((Failure) response).code() == Code.OVERLOADED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void oneOfManyRowsIsRefusedBeforeItHasReadThem(int version) throws InvalidProof {
+        Shop shop = new Shop(1, 1, version);
+        IntStream.range(0, 5).forEach(key -> shop.update("stock-0", "blob", "" + key));
+        shop.prove(3, "front", "heavy", "5");
+        shop.cluster.machines().forEach(machine -> machine.processor().slowJobsBy(60_000));
+        List<Response> first = new ArrayList<>();
+        shop.cluster.submit(3, Shop.request("front", "heavy", "5"), first::add);
+        shop.cluster.timeline().runFor(90_000);
+
+        assertThat(shop.ask(3, "front", "heavy", "5"))
+                .isEqualTo(new Failure(
+                        Code.OVERLOADED, "this node has too many proofs under way for one of so many rows"));
+        shop.cluster.await("the first", () -> !first.isEmpty());
+        shop.verifier(Shop.FIRST).verify(Shop.bytes(Shop.tree(first.getFirst())));
+        shop.verifier(Shop.FIRST).verify(Shop.bytes(shop.prove(3, "front", "heavy", "5")));
     }
 
     /** Each node admits its share, and every replica of the group has to work on them all. */

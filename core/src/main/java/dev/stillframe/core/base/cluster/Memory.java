@@ -36,7 +36,7 @@ public final class Memory {
     /** An answer may have to cross a link with its proof, and the largest batch is 64 MiB. */
     public static final long MOST_ANSWER_BYTES = 48 << 20;
 
-    private static final long SMALL_CALL_BYTES = 256 << 10;
+    public static final long SMALL_CALL_BYTES = 256 << 10;
 
     /**
      * How often a jar or a reply is on one node's heap at once, at worst: as it came, in the block's two parts, the state, the

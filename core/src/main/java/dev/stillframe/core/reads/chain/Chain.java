@@ -131,6 +131,11 @@ public final class Chain {
         return state.spent.subReads();
     }
 
+    /** About the size of the rows that its calls have read. */
+    public long rowBytes() {
+        return state.rowBytes;
+    }
+
     /** The groups that its calls have entered on this node. */
     public IntStream enteredGroups() {
         return groups.entered();

@@ -15,6 +15,9 @@ final class ChainState {
     final Budget spent = new Budget(0, 0, 0);
     final Footprint.Share memory;
 
+    /** Of the rows that its finished calls read. For one that moved, all that it allocated stands in. */
+    long rowBytes;
+
     private final Runnable wake;
     private final Supplier<String> path;
     private @Nullable Failure refusal;
@@ -65,6 +68,7 @@ final class ChainState {
     /** Gives back all that it has drawn from the budget. */
     void refund() {
         spend(-spent.subReads(), -spent.steps(), -spent.bytes());
+        rowBytes = 0;
     }
 
     void forgetRefusal() {
@@ -134,7 +138,13 @@ final class ChainState {
     /** Counts a run, finished or not, against the effort that its thread allows. */
     void ran(long steps) {
         effortLeft -= RUN_EFFORT + steps;
-        if (effortLeft < 0 && running) {
+        if (effortLeft < 0) {
+            stopAsTooLong();
+        }
+    }
+
+    void stopAsTooLong() {
+        if (running) {
             tooLong = true;
             running = false;
         }

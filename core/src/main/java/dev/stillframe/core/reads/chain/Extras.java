@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param gate what each call waits for before it runs
  * @param moved whether the first call has moved here, and so has passed the gate already
  * @param mostEffort about how many steps it may take in all, beyond which it is too long for its thread
+ * @param mostRowBytes how much it may read, beyond which it is too long as well
  */
 public record Extras(
-        boolean tracing, boolean proving, @Nullable Gate gate, boolean moved, long mostEffort) {
+        boolean tracing, boolean proving, @Nullable Gate gate, boolean moved, long mostEffort, long mostRowBytes) {
     public static final long ANY_EFFORT = Long.MAX_VALUE / 2;
-    public static final Extras NONE = new Extras(false, false, null, false, ANY_EFFORT);
+    public static final long ANY_ROWS = Long.MAX_VALUE;
+    public static final Extras NONE = new Extras(false, false, null, false, ANY_EFFORT, ANY_ROWS);
 
     /** A wait in a call's group. */
     @FunctionalInterface

@@ -62,6 +62,7 @@ final class Moves {
         }
         tree.lookups.note(conclusion);
         Budget used = conclusion.spent();
+        chain.rowBytes += used.bytes();
         if (!tree.charge(call, used.subReads() - 1, used.steps(), used.bytes())
                 || !tree.hold(call, conclusion.result().size())) {
             return;

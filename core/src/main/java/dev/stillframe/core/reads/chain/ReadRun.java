@@ -206,6 +206,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
             return;
         }
         tree.lookups.count(call, lookups, rows);
+        chain.rowBytes += rowBytes;
         if (thrown != null) {
             tree.fail(call, thrown);
             return;
@@ -241,7 +242,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
     @Override
     protected List<? extends Row<?, ?>> scan(TableType table, Range range) {
         proceed();
-        long maxBytes = chain.terms.budget().bytes();
+        long maxBytes = Math.min(chain.terms.budget().bytes(), chain.extras.mostRowBytes());
         Range affordable = range.affordable(host.limits.get(Limit.ALLOCATION_BYTES));
         Lesson lesson = call.notes().lesson;
         if (lesson != null) {
@@ -401,6 +402,10 @@ final class ReadRun extends Run implements Read, Call.Asker {
         rowHeapBytes += Range.ROW_OVERHEAD_BYTES + heapBytes;
         if (rowBytes > chain.terms.budget().bytes()) {
             tree.refuseOver(Limit.ALLOCATION_BYTES, call);
+            return false;
+        }
+        if (chain.rowBytes + rowBytes > chain.extras.mostRowBytes()) {
+            chain.stopAsTooLong();
             return false;
         }
         if (rowBytes / ROW_BYTES_PER_STEP > chain.effortLeft()) {

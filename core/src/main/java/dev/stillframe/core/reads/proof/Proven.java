@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.proof;
 
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.reads.chain.Reading;
 import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.runtime.call.Answer;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An answer that wants a proof, with all that its read saw.
  *
+ * @param rowBytes about the size of the rows that it read
  * @param trace the {@link TraceDigest} of the answer's trace, if it has one
  * @param runAgain if given, is called in the place of a response once a group no longer has the frame
  */
@@ -19,6 +21,12 @@ public record Proven(
         Terms terms,
         Heights heights,
         List<Reading> readings,
+        long rowBytes,
         Answer answer,
         byte @Nullable [] trace,
-        @Nullable Runnable runAgain) {}
+        @Nullable Runnable runAgain) {
+    /** Small rows add little to a proof's work, and count as none. */
+    int largeRowBytes() {
+        return Memory.isSmall(rowBytes) ? 0 : (int) Math.min(rowBytes, Proof.MOST_BYTES);
+    }
+}

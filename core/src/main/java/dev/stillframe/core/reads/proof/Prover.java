@@ -39,6 +39,10 @@ final class Prover {
     private static final int MOST_OPEN = 256;
     private static final int HEAP_PER_HELD_BYTE = 32;
     private static final long MICROS_PER_RANGE = 15;
+
+    /** So many bytes of rows cost a replica about as much as a range. */
+    private static final int ROW_BYTES_PER_RANGE = 400;
+
     private static final long FIRST_PATIENCE_MICROS = 40_000;
     private static final long MOST_PATIENCE_MICROS = 320_000;
 
@@ -97,7 +101,9 @@ final class Prover {
     }
 
     void prove(Proven read, Consumer<Response> done) throws Refusal {
-        int width = Attest.widthOf(read.readings().stream().map(Reading::range).toList());
+        int width = Math.max(
+                Attest.widthOf(read.readings().stream().map(Reading::range).toList()),
+                read.largeRowBytes() / ROW_BYTES_PER_RANGE);
         while (open.size() >= MOST_OPEN || heldBytes() > mostHeldBytes() || !hasTimeFor(width)) {
             end(stuckElsewhere(read.heights()).orElseThrow(() -> new Refusal(overloaded())), overloaded());
         }

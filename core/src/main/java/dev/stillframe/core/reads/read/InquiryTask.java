@@ -92,7 +92,8 @@ final class InquiryTask extends Task {
                 inquiry.frame(), deadlineAt, inquiry.trail(), inquiry.budget().copy());
         Inquiry.Origin origin = inquiry.origin();
         Extras.Gate gate = origin.isReplicated() ? lane.gate(deadlineAt) : null;
-        Extras extras = new Extras(false, origin.proves(), gate, inquiry.hasMoved(), mostEffort() / conclusions.length);
+        Extras extras = new Extras(
+                false, origin.proves(), gate, inquiry.hasMoved(), mostEffort() / conclusions.length, Extras.ANY_ROWS);
         Limits limits = lane.reads.node.limits();
         for (Question question : inquiry.questions()) {
             chains.add(lane.chains.start(terms, extras, catalog -> question.bind(catalog, limits), this::wake));

@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Budget;
@@ -53,6 +54,9 @@ final class ReadTask extends Task {
     private static final Failure NO_ROOM_TO_WAIT =
             new Failure(Code.OVERLOADED, "this node has too many reads that wait for a frame");
 
+    private static final Failure NO_TIME_TO_PROVE =
+            new Failure(Code.OVERLOADED, "this node has too many proofs under way for one of so many rows");
+
     /** What this node is doing about it. */
     private enum State {
         NEW,
@@ -84,6 +88,9 @@ final class ReadTask extends Task {
 
     /** Of that response's trace, if a proof is to cover it. */
     private byte @Nullable [] traceDigest;
+
+    /** Set while it counts among the {@link Reads#beingProved}. */
+    private @Nullable Proven proving;
 
     private Footprint.@Nullable Share argumentMemory;
     private @Nullable PaidRounds rounds;
@@ -193,11 +200,24 @@ final class ReadTask extends Task {
         Limits limits = reads.node.limits();
         Terms terms = new Terms(choice().frame(), deadlineAt, Trail.outside(request.caller()), Budget.of(limits));
         Extras extras = new Extras(
-                request.trace(), request.proof(), rounds == null ? null : rounds.nextRun(), false, mostEffort());
+                request.trace(),
+                request.proof(),
+                rounds == null ? null : rounds.nextRun(),
+                false,
+                mostEffort(),
+                mostRowBytes());
         int home = Chains.homeGroup(reads.node.settings());
         chain = lane.chains.start(terms, extras, catalog -> Arguments.bind(request, catalog, limits, home), this::wake);
         state = State.RUNNING;
         advance();
+    }
+
+    /** Reads of many rows that want proofs take turns on the slow lane, so that each knows whether the node could prove it. */
+    private long mostRowBytes() {
+        if (!request.proof()) {
+            return Extras.ANY_ROWS;
+        }
+        return lane.isSlow() ? reads.beingProved.mostRowBytes() : Memory.SMALL_CALL_BYTES;
     }
 
     private void advance() throws Refusal {
@@ -211,6 +231,9 @@ final class ReadTask extends Task {
             }
             case ENDED -> ended(running);
             case TOO_LONG -> {
+                if (lane.isSlow()) {
+                    throw new Refusal(NO_TIME_TO_PROVE);
+                }
                 state = State.HANDED_ON;
                 handToSlowLane();
             }
@@ -328,8 +351,14 @@ final class ReadTask extends Task {
         }
         if (request.proof() && replied.response() instanceof Answer answer) {
             Runnable runAgain = movedOn ? null : () -> lane.post(this::proveLaterFrame);
-            Proven proven =
-                    new Proven(request, ran.terms(), ran.heights(), ran.readings(), answer, traceDigest, runAgain);
+            Proven proven = new Proven(
+                    request, ran.terms(), ran.heights(), ran.readings(), ran.rowBytes(), answer, traceDigest, runAgain);
+            proving = proven;
+            reads.beingProved.add(proven);
+            if (!Memory.isSmall(proven.rowBytes())) {
+                // Its proof needs the room that its rows took.
+                closeChain();
+            }
             state = State.HANDED_ON;
             reviewAt = Long.MAX_VALUE;
             lane.toReplica(() ->
@@ -341,6 +370,7 @@ final class ReadTask extends Task {
 
     /** The rows were at hand here, but their frame has left the windows of those who must sign for them. */
     private void proveLaterFrame() {
+        stopProving();
         movedOn = true;
         var _ = choice().moveOn();
         runAgain();
@@ -460,12 +490,20 @@ final class ReadTask extends Task {
     @Override
     void release() {
         closeChain();
+        stopProving();
         if (deposit != FetchBudget.REFUSED) {
             reads.fetches.budget().settle(deposit, admittedAt, lane.now());
             deposit = FetchBudget.REFUSED;
         }
         if (argumentMemory != null) {
             argumentMemory.release();
+        }
+    }
+
+    private void stopProving() {
+        if (proving != null) {
+            reads.beingProved.remove(proving);
+            proving = null;
         }
     }
 

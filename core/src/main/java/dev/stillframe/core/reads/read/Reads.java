@@ -7,6 +7,7 @@ import dev.stillframe.core.reads.fetch.Errand;
 import dev.stillframe.core.reads.fetch.Fetches;
 import dev.stillframe.core.reads.fetch.OwnRows;
 import dev.stillframe.core.reads.proof.Proofs;
+import dev.stillframe.core.reads.proof.RowsBeingProved;
 import dev.stillframe.core.reads.store.Store;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
@@ -73,6 +74,7 @@ public final class Reads {
     final Catalogs catalogs;
     final Footprint footprint;
     final StalledCalls stalls = new StalledCalls();
+    final RowsBeingProved beingProved = new RowsBeingProved();
 
     final Proofs proofs;
     final Assignments assignments;
