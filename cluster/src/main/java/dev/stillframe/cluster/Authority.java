@@ -9,6 +9,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
@@ -32,6 +33,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 final class Authority {
     // A wrong wall clock must not cause an outage, so certificates do not expire (RFC 5280, 4.1.2.5).
     private static final Instant NOT_BEFORE = Instant.EPOCH;
+    private static final String ALGORITHM = "SHA256withECDSA";
     private static final Instant NOT_AFTER = Instant.parse("9999-12-31T23:59:59Z");
 
     private final SecureRandom random = new SecureRandom();
@@ -50,11 +52,23 @@ final class Authority {
     /** The one that signs for a cluster. */
     static Authority of(Path clusterFolder) throws GeneralSecurityException {
         Path key = clusterFolder.resolve(ClusterFolder.AUTHORITY_KEY);
-        return new Authority(
-                key,
-                PemFile.holds(key, PemFile.CERTIFICATE)
-                        ? key
-                        : clusterFolder.resolve(ClusterFolder.AUTHORITY_CERTIFICATE));
+        Path trusted = clusterFolder.resolve(ClusterFolder.AUTHORITY_CERTIFICATE);
+        var authority = new Authority(key, PemFile.holds(key, PemFile.CERTIFICATE) ? key : trusted);
+        for (X509Certificate certificate : PemFile.certificates(trusted)) {
+            if (authority.signsAs(certificate)) {
+                return authority;
+            }
+        }
+        throw new ClusterException(key + " is not the key of an authority in " + trusted
+                + ". `stillframe rotate authority --finish` writes a new one, and needs no old one");
+    }
+
+    private boolean signsAs(X509Certificate trusted) throws GeneralSecurityException {
+        var signature = Signature.getInstance(ALGORITHM);
+        signature.initSign(keys.getPrivate());
+        byte[] signed = signature.sign();
+        signature.initVerify(trusted.getPublicKey());
+        return trusted.getPublicKey().equals(keys.getPublic()) && signature.verify(signed);
     }
 
     Authority(Path keyFile, Path certificateFile) throws GeneralSecurityException {
@@ -130,7 +144,7 @@ final class Authority {
 
     private String sign(X509v3CertificateBuilder draft) throws IOException, GeneralSecurityException {
         try {
-            var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate());
+            var signer = new JcaContentSignerBuilder(ALGORITHM).build(keys.getPrivate());
             return PemFile.text(PemFile.CERTIFICATE, draft.build(signer).getEncoded());
         } catch (OperatorCreationException e) {
             throw new GeneralSecurityException(e);
