@@ -118,8 +118,7 @@ final class CallCommand implements Callable<Integer> {
             if (response.statusCode() != 200) {
                 throw failure(answer.path("error"), tokenFile);
             }
-            System.out.writeBytes(response.body());
-            System.out.println();
+            Output.answer(response.body());
             return 0;
         }
     }

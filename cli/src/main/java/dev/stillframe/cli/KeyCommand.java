@@ -49,7 +49,7 @@ final class KeyCommand {
             if (services != null && services.isEmpty()) {
                 throw new ClusterException("--services names no service. Leave it out to allow them all");
             }
-            System.out.println(ClientKeys.add(
+            Output.key(ClientKeys.add(
                     cluster.open(), name, admin, proofs, readsOnly, services == null ? List.of() : services, tables));
             System.err.println(NEXT_STEP);
         }

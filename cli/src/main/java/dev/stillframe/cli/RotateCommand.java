@@ -21,7 +21,7 @@ final class RotateCommand {
         if (finish) {
             ClientKeys.finishRotation(cluster.open(), name);
         } else {
-            System.out.println(ClientKeys.rotate(cluster.open(), name));
+            Output.key(ClientKeys.rotate(cluster.open(), name));
         }
         System.err.println(KeyCommand.NEXT_STEP);
     }
@@ -59,7 +59,8 @@ final class RotateCommand {
         if (finish) {
             rotation.finishAuthority();
             System.out.println(
-                    "Nodes trust only the new authority. Give ca.pem to every client again, so that they do too.");
+                    "Nodes trust only the new authority. Give ca.pem to every client again, so that they do too."
+                            + " ca.key is new: keep it in the place of the old one.");
         } else {
             rotation.beginAuthority();
             System.out.println("ca.pem now holds both authorities. Give it to every client, and then run"
