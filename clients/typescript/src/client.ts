@@ -133,7 +133,7 @@ export class StillframeClient {
    *
    * @param position that of the last batch that the copy has. With none, it begins with the rows
    */
-  follow<K = unknown, V = unknown>(service: string, table: string, position?: string): Follower<K, V> {
+  follow<K = unknown, V = unknown>(service: string, table: string, position?: string | null): Follower<K, V> {
     const path = `/v1/tables/${encodeURIComponent(service)}/${encodeURIComponent(table)}/`;
     // Pages take longer than reads, and must not teach those to wait.
     const pace = new Pace();
@@ -144,7 +144,7 @@ export class StillframeClient {
           undefined,
           DEFAULT_DEADLINE_MS,
         ),
-      position,
+      position ?? undefined,
     );
   }
 

@@ -11,7 +11,7 @@ const rows = (frame: number, key: number, next: string | null) => at(frame, { ro
 const deletion = (frame: number, key: number, more: boolean) => at(frame, { changes: [deleted(key)], more });
 const brief = (batch: Batch<unknown, unknown>) => [batch.beginsAgain, batch.changes, batch.exact, batch.position];
 
-async function follow(t: TestContext, position: string | undefined, script: Step[]) {
+async function follow(t: TestContext, position: string | null | undefined, script: Step[]) {
   const node = await mockNode(t, script);
   const client = new StillframeClient({ nodes: [node.url] });
   t.after(() => client.close());
@@ -53,6 +53,13 @@ test("a follower begins again when told to, also after a failure", async (t) => 
 
   await assert.rejects(follower.next(), { code: "not_found" });
   assert.deepEqual(brief(await follower.next()), [true, [row(10)], true, "t5"]);
+});
+
+test("a position that was never stored begins with the rows", async (t) => {
+  const { follower, asked } = await follow(t, null, [rows(1, 10, null)]);
+  await follower.next();
+
+  assert.deepEqual(asked(), ["rows"]);
 });
 
 test("text that is no position is refused", async (t) => {

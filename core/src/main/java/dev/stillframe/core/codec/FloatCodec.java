@@ -60,7 +60,14 @@ final class FloatCodec extends ScalarCodec {
 
     @Override
     void describe(JsonGenerator out, Schemas named) throws IOException {
+        out.writeArrayFieldStart("anyOf");
+        out.writeStartObject();
         out.writeStringField("type", "number");
         out.writeStringField("format", single ? "float" : "double");
+        out.writeEndObject();
+        out.writeStartObject();
+        Schemas.writeStrings("enum", List.of("NaN", "Infinity", "-Infinity"), out);
+        out.writeEndObject();
+        out.writeEndArray();
     }
 }

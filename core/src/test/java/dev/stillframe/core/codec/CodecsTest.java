@@ -101,6 +101,16 @@ class CodecsTest {
     }
 
     @Test
+    void theSchemaOfAFloatAllowsTheNamesThatItIsPrintedAs() throws IOException, UnsupportedTypeException {
+        StringWriter text = new StringWriter();
+        try (JsonGenerator out = new JsonFactory().createGenerator(text)) {
+            new Codecs().of(double.class).writeSchema(out, new Schemas());
+        }
+        assertThat(text.toString().replace('"', '\''))
+                .isEqualTo("{'anyOf':[{'type':'number','format':'double'},{'enum':['NaN','Infinity','-Infinity']}]}");
+    }
+
+    @Test
     void everyNanIsStoredAlikeButInABlockOfVersion1() throws UnsupportedTypeException {
         Codec codec = new Codecs().of(Double.class);
         double negative = Double.longBitsToDouble(0xFFF8_0000_0000_0000L);
