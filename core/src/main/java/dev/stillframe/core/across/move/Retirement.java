@@ -75,8 +75,7 @@ public final class Retirement {
 
     /** Ends all, also one that names no epoch. */
     public static void forget(WritableRows state) {
-        state.delete(key());
-        state.delete(WrittenOff.key());
+        List.of(key(), WrittenOff.key()).forEach(state::delete);
     }
 
     static void endIfPassedOver(Rows certified, Node node, Steps steps) {

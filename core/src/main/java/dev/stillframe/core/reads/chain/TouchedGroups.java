@@ -143,10 +143,9 @@ final class TouchedGroups {
         return IntStream.range(0, catalogs.length).filter(group -> catalogs[group] != null);
     }
 
-    /** Takes in the groups that a moved call entered. */
-    void adopt(Conclusion conclusion) {
-        heights.addAll(conclusion.heights());
-        lostElsewhere = LostTime.union(lostElsewhere, conclusion.lost());
+    /** Notes the lost times of the groups that a moved call entered. */
+    void noteLost(List<LostTime> times) {
+        lostElsewhere = LostTime.union(lostElsewhere, times);
     }
 
     /** Once all are confirmed: their lost times, and those of the groups that moved calls entered. */
