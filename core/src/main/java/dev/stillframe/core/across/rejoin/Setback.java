@@ -8,6 +8,7 @@ import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
@@ -32,7 +33,23 @@ public record Setback(long era, long noticedAt) {
         return topology.version() >= Version.THIRD && eraOf(term) != of(state).era();
     }
 
-    /** {@code keptUntil} is the stamp of the last block that the group has kept. */
+    /**
+     * Whether the group has gone on since its election, as under cluster version 2. It has then lost nothing after its last block.
+     * Blocks that only open a term, each stamped just after the last, do not count.
+     */
+    public static boolean hasGoneOn(Ledger ledger, long term) {
+        AppliedBlock later = ledger.tip();
+        while (eraOf(later.header().term()) == eraOf(term)) {
+            AppliedBlock earlier = ledger.atHeight(later.height() - 1);
+            if (earlier == null || later.stamp() > earlier.stamp() + 1) {
+                return earlier != null;
+            }
+            later = earlier;
+        }
+        return false;
+    }
+
+    /** {@code keptUntil} is the stamp up to which the group has kept all that it showed. */
     public static void notice(WritableRows state, long term, long keptUntil, long now) {
         state.put(key(), new Encoder().varint(eraOf(term)).i64(now).toBytes());
         Deployment before = Deployment.of(state.get(Deployment.key()));

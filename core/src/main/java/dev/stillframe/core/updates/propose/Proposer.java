@@ -381,7 +381,8 @@ public final class Proposer {
     /** This block has the next stamp of all, so that no frame from after the loss shows the state without its mark. */
     private void notice(AppliedBlock tip) {
         Cut cut = new Cut(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
-        Setback.notice(cut.writes(), raft.term(), tip.stamp(), node.clock().now());
+        long now = node.clock().now();
+        Setback.notice(cut.writes(), raft.term(), Setback.hasGoneOn(ledger, raft.term()) ? now : tip.stamp(), now);
         cut.want();
         cut.finish();
         conclude(cut, Map.of());
