@@ -12,8 +12,8 @@ Where no majority agreed, the later wall clock vouched for a timer's time. The o
 
 ## Fix
 
-`VouchedTime` goes on from the last time that a majority agreed on, and only as far as a majority's clocks have advanced since. A clock that shows less
-counts as if it had been set to that time, so it stops no timer. `cx.now()` is held to the same.
+A timer waits for a majority's clocks here too. Only a clock that has yet to reach a time which was vouched for is passed over, since that one is plainly wrong.
+`cx.now()` loses a tenth while it is ahead of the rest. The first fix gave such a clock an offset, and caused [bugs 315 and 319](bug-315-slow-clock-turns-time-back.md).
 
 ## Test
 
@@ -25,4 +25,4 @@ counts as if it had been set to that time, so it stops no timer. `cx.now()` is h
 
 ## Cost
 
-While no majority agrees, the time runs as slowly as the slowest clock that is needed, and is up to a second late for each step back of one.
+While no majority agrees, a clock that falls behind slowly, or by under 3 s at once, may make timers as late as it is.

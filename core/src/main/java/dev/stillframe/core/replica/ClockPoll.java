@@ -10,8 +10,11 @@ import dev.stillframe.core.runtime.time.WallReading;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -53,7 +56,10 @@ final class ClockPoll {
     /** The last of each node, to be shown. */
     private final Map<Integer, Lead> heard = new TreeMap<>();
 
-    private final VouchedTime vouched = new VouchedTime();
+    /** The nodes whose clocks have been behind since a majority last agreed with them. */
+    private final Set<Integer> behind = new TreeSet<>();
+
+    private long vouchedMicros;
 
     private boolean polling;
     private long beganAt;
@@ -86,6 +92,8 @@ final class ClockPoll {
             polling = false;
             time.forget();
             heard.clear();
+            behind.clear();
+            vouchedMicros = 0;
             return;
         }
         if (!polling) {
@@ -201,6 +209,7 @@ final class ClockPoll {
         roundAt = node.now();
         askAt = roundAt;
         heard.keySet().retainAll(round.keySet());
+        behind.retainAll(round.keySet());
         round.clear();
         readOwnClock();
     }
@@ -262,50 +271,66 @@ final class ClockPoll {
         long latest = Math.max(earliest, node.now() + mosts[majority - 1]);
         long apartMicros = Math.max(0, leasts[majority - 1] - mosts[mosts.length - majority]);
         boolean agreed = apartMicros <= TOLERANCE_MICROS;
-        boolean guessing = !time.isKnown();
         if (agreed || !patient) {
-            time.set(Math.clamp(time.isKnown() ? time.now() : firstGuess(agreed), earliest, latest));
-            agreedAt = node.now();
-            if (guessing) {
-                vouched.set(time.now());
+            boolean guessing = !time.isKnown();
+            time.set(Math.clamp(guessing ? firstGuess(agreed) : time.now(), earliest, latest));
+            if (agreed) {
+                behind.removeAll(round.keySet());
+                noteBehind(earliest);
+                vouchedMicros = earliest;
+            } else if (guessing) {
+                noteBehind(time.now());
+            } else if (!isSoleVoter() && doubtMicros > TOLERANCE_MICROS) {
+                slowTo(node.now() + reachedBy(majority, Lead::most));
             }
+            agreedAt = node.now();
         }
         // A round's first answers may disagree only for want of the rest.
         if (agreed || round.size() >= heard.size()) {
             doubtMicros = apartMicros;
         }
-        if (isSoleVoter() || agreed || doubtMicros <= TOLERANCE_MICROS) {
-            vouch(majority, agreed);
-        } else if (time.isKnown()) {
-            vouchInDoubt(majority);
-        }
+        vouch(majority);
     }
 
-    /** Where no majority agrees, the earliest clock may be the wrong one, and must not stop a sole voter's timers. */
-    private void vouch(int majority, boolean agreed) {
+    /** Where no majority agrees, the earliest clock may be the wrong one, and must not stop the timers. */
+    private void vouch(int majority) {
         long[] shown = round.values().stream().mapToLong(Lead::shown).sorted().toArray();
-        long reached = shown[doubtMicros > TOLERANCE_MICROS ? majority - 1 : shown.length - majority];
+        boolean doubting = doubtMicros > TOLERANCE_MICROS;
+        long reached = shown[doubting ? majority - 1 : shown.length - majority];
         if (isSoleVoter()) {
             behindMicros = Math.max(0, reached - node.host().wallMicros());
+        } else if (doubting) {
+            noteBehind(vouchedMicros);
+            reached = reachedBy(majority, Lead::shown);
+            vouchedMicros = Math.max(vouchedMicros, reached);
+            time.reached(reached);
         } else {
             time.reached(reached);
         }
-        if (agreed) {
-            vouched.set(reached);
-        }
     }
 
-    /** The leader's own clocks may gain, so the time is held to what is vouched for too. */
-    private void vouchInDoubt(int majority) {
-        Map<Integer, Long> shown = new TreeMap<>();
-        round.forEach((peer, lead) -> shown.put(peer, lead.shown()));
-        time.reached(vouched.advance(shown, majority));
-        long[] latest = round.entrySet().stream()
-                .mapToLong(clock -> vouched.corrected(
-                        clock.getKey(), node.now() + clock.getValue().most()))
+    /** Notes the clocks that are plainly wrong, since they have yet to reach a time that has come. */
+    private void noteBehind(long comeMicros) {
+        round.forEach((peer, lead) -> {
+            if (node.now() + lead.most() < comeMicros - TOLERANCE_MICROS / 2) {
+                behind.add(peer);
+            }
+        });
+    }
+
+    /** The most that a majority has reached, if those that are behind count as the latest. A right clock is among the rest. */
+    private long reachedBy(int majority, ToLongFunction<Lead> reading) {
+        long latest = round.values().stream().mapToLong(reading).max().orElseThrow();
+        long[] sorted = round.entrySet().stream()
+                .mapToLong(clock -> behind.contains(clock.getKey()) ? latest : reading.applyAsLong(clock.getValue()))
                 .sorted()
                 .toArray();
-        time.set(Math.min(time.now(), latest[latest.length - majority]));
+        return sorted[sorted.length - majority];
+    }
+
+    /** The leader's own clocks may gain. The time loses a tenth until it is no longer ahead, and so never steps back. */
+    private void slowTo(long mostMicros) {
+        time.set(time.now() - Math.clamp(time.now() - mostMicros, 0, (node.now() - agreedAt) / 10));
     }
 
     /** Where the clocks leave room for much, it takes the last block's time, since another group may have raised the stamps. */

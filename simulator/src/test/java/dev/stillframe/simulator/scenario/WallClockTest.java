@@ -165,6 +165,44 @@ class WallClockTest {
         assertRingsWithin(leader, stage.update(leader, "near.touch", 0).result().asLong() + 3_000, 2_500);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-HOUR_MICROS, -1_500_000})
+    void norDoesOneThatWasBehindAllAlongTurnTheTimeBack(long errorMicros) {
+        begin(new Topology(1, 3), 1);
+        int leader = stage.cluster.awaitLeader(0).node();
+        stage.cluster.machine((leader + 2) % 3).clocks().misset(errorMicros);
+        stage.runFor(2_500);
+        stage.cluster.machine((leader + 1) % 3).kill();
+
+        long last = 0;
+        for (int i = 0; i < 100; i++) {
+            long now = stage.update(leader, "near.touch", 0).result().asLong();
+            assertThat(now).isGreaterThanOrEqualTo(last).isCloseTo(trueMs(), within(TOLERANCE_MS));
+            last = now;
+            stage.runFor(50);
+        }
+        assertRingsWithin(leader, stage.update(leader, "near.touch", 0).result().asLong() + 3_000, 500);
+    }
+
+    @Test
+    void norDoTwoOfFiveMakeOneEarly() {
+        begin(new Topology(1, 5), 1);
+        Machine leader = stage.cluster.awaitLeader(0);
+        leader.clocks().misset(5_000_000);
+        stage.cluster.machine((leader.node() + 1) % 5).clocks().misset(5_000_000);
+        stage.runFor(2_500);
+        stage.cluster.machine((leader.node() + 2) % 5).kill();
+
+        for (int millis = 1_500; millis < 1_540; millis++) {
+            leader.clocks().gain(20_000);
+            long dueMs = stage.update(leader.node(), "near.touch", 0).result().asLong() + millis;
+            stage.update(leader.node(), "near.set", millis);
+            stage.runFor(dueMs - trueMs() - 30);
+            assertThat(stage.read(leader.node(), "near.rang", millis).outcome()).isEqualTo("false");
+            stage.awaitOutcome(leader.node(), "near.rang", millis, "true");
+        }
+    }
+
     private void assertRingsWithin(int door, long dueMs, long lateMs) {
         stage.update(door, "near.set", 3_000);
         stage.runFor(dueMs - trueMs() - 50);

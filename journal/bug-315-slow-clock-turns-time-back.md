@@ -1,0 +1,28 @@
+# Bug 315: `cx.now()` stepped back 2 s when one clock was behind and a node died
+
+Found by the tester of the fixes to queues and clocks (a model). The first fix of bug 301 caused it.
+Bug 319, in which two wrong clocks of five still made timers early, had the same cause.
+
+## How it showed
+
+A follower's clock was an hour behind, and the other follower died. Two updates in a row then saw times 1.9 s apart, in the wrong order.
+
+## Cause
+
+A clock that was behind got an offset from the last agreed time, which was two rounds old, and the time was set back to that. A reading that was only old got one too, so right clocks pushed each other ahead.
+
+## Fix
+
+There are no offsets. A clock is judged by the most that it can show now, and one that is behind is passed over. The time is slowed, and never set back.
+
+## Test
+
+`WallClockTest.norDoesOneThatWasBehindAllAlongTurnTheTimeBack` and `norDoTwoOfFiveMakeOneEarly`, seen to fail with the first fix.
+
+## Scripts
+
+`slow-clock-turns-time-back` and `two-clocks-of-five-fire-timers` pass, and with `CONTROL=1`.
+
+## Cost
+
+See bug 301.
