@@ -42,7 +42,7 @@ public final class HiddenValues {
     private final Set<Value> received = new HashSet<>();
     private final Set<Value> left = new HashSet<>();
 
-    /** Those that are no longer at the place in a row, or in the message, where they were. */
+    /** Those that are no longer at the place in a row where they were. */
     private final Set<Value> displaced = new HashSet<>();
 
     /** The old records that a changed one has succeeded, and the bytes of those that were stored or sent as they are. */
@@ -63,10 +63,11 @@ public final class HiddenValues {
     /** For each type of which a record was made without a place, the values that every row which got one had. */
     private final Map<Class<?>, Set<Value>> besideAllMade = new HashMap<>();
 
-    /** The tables in which the run has read each value, and those in which it has made a record of each type. */
+    /** The tables in which the run has read each value. */
     private final Map<Value, Set<String>> read = new HashMap<>();
 
-    private final Map<Class<?>, Set<String>> madeIn = new HashMap<>();
+    /** As {@link #besideAllMade}, for the records that have taken a place in each table. */
+    private final Map<String, Map<Class<?>, Set<Value>>> besideAllPlaced = new HashMap<>();
 
     /** As {@link #justMade}, for the records that have taken another's place. */
     private final Set<Class<?>> justPlaced = new HashSet<>();
@@ -105,7 +106,6 @@ public final class HiddenValues {
     /** Notes the message that the run uses up. A row may have the same value already. */
     public void receive(Codec codec, byte[] bytes) {
         forEach(codec, bytes, received::add);
-        displaced.addAll(received);
     }
 
     /** Notes what has become of a row, which is null if it stays deleted. */
@@ -118,6 +118,7 @@ public final class HiddenValues {
             }
         });
         narrow(besideAllMade, justMade, codec, before);
+        narrow(besideAllPlaced.computeIfAbsent(writtenTable, _ -> new HashMap<>()), justPlaced, codec, before);
         if (!writtenRowSeen) {
             narrow(besideAllUnseen, justPlaced, codec, before);
         }
@@ -182,7 +183,6 @@ public final class HiddenValues {
             justMade.add(record);
         } else {
             justPlaced.add(record);
-            madeIn.computeIfAbsent(record, _ -> new HashSet<>()).add(writtenTable);
         }
     }
 
@@ -214,7 +214,8 @@ public final class HiddenValues {
         return Stream.of(
                         gone.stream().filter(value -> made.contains(value.record()) || isBroughtWithout(value)),
                         ousted.stream(),
-                        displaced.stream().filter(value -> besideAllMade.containsKey(value.record())),
+                        Stream.concat(displaced.stream(), received.stream())
+                                .filter(value -> besideAllMade.containsKey(value.record())),
                         read.keySet().stream().filter(this::mayHaveACopyElsewhere),
                         succeeded.stream()
                                 .filter(old -> kept.contains(ByteBuffer.wrap(old.toBytes(true))))
@@ -226,8 +227,9 @@ public final class HiddenValues {
     }
 
     private boolean mayHaveACopyElsewhere(Value value) {
-        boolean madeInAnotherTable =
-                !read.getOrDefault(value, Set.of()).containsAll(madeIn.getOrDefault(value.record(), Set.of()));
+        boolean madeInAnotherTable = besideAllPlaced.entrySet().stream()
+                .anyMatch(table ->
+                        !Set.of(table.getKey()).equals(read.get(value)) && isMadeAwayFrom(value, table.getValue()));
         return isMadeAwayFrom(value, besideAllMade)
                 || (!displaced.contains(value) && (madeInAnotherTable || isMadeAwayFrom(value, besideAllUnseen)));
     }

@@ -21,6 +21,7 @@ class HiddenFieldsTest {
                 static final Table<Integer, Board> BOARDS = Table.of("boards", Integer.class, Board.class);
                 static final Table<Integer, Line> LINES = Table.of("lines", Integer.class, Line.class);
                 static final Table<Integer, Item> ITEMS = Table.of("items", Integer.class, Item.class);
+                static final Table<Integer, Line> DRAFTS = Table.of("drafts", Integer.class, Line.class);
                 record Lines(List<Line> all) {}
                 static final Table<Integer, Lines> LISTS = Table.of("lists", Integer.class, Lines.class);
                 record Cart(List<Line> lines, List<Line> undo) {}
@@ -34,6 +35,8 @@ class HiddenFieldsTest {
                     cx.put(LISTS, 2, new Lines(List.of(line(1, "tv", "", 900), line(2, "lamp", "", 40))));
                     cx.put(LINES, 1, line(7, "pen", "", 2));
                     cx.put(LINES, 3, line(9, "keg", "", 0));
+                    cx.put(DRAFTS, 1, line(1, "pen", "", 0));
+                    cx.put(DRAFTS, 2, line(2, "cup", "", 2));
                     cx.sendAt(cx.now().plusSeconds(60), Shop::bill, new Bill(1 /*2 , 5 2*/));
                     cx.put(NAMED, 1, new Named(Map.of("live", List.of(line(1, "urn", "", 700)))));
                     cx.put(CARTS, 1, new Cart(List.of(line(1, "keg", "", 600)), List.of()));
@@ -41,7 +44,7 @@ class HiddenFieldsTest {
                     cx.put(BOARDS, 1, new Board(List.of(List.of(all.get(0)), List.of(all.get(1)))));
                 }
                 @Exposed public static void run(Update cx, String what) {
-                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|count|mail|fresh|add|ship|draft|note|timed|echo|early|twin|pay") ? null : cx.get(LISTS, 1).orElseThrow().all();
+                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|count|mail|fresh|add|ship|draft|note|timed|echo|early|twin|pay|alike|file") ? null : cx.get(LISTS, 1).orElseThrow().all();
                     List<List<Item>> columns = what.matches("stack|add") ? cx.get(BOARDS, 1).orElseThrow().columns() : null;
                     switch (what) {
                         case "renumber" -> cx.put(LISTS, 2, new Lines(List.of(line(1, "lamp", "", 0), line(2, "mug", "", 0))));
@@ -93,6 +96,12 @@ class HiddenFieldsTest {
                             if (what.equals("twin")) { cx.get(LINES, 3); cx.put(LINES, 3, next); }
                             if (what.matches("echo|twin")) cx.sendAt(cx.now().plusSeconds(5), Shop::store, next);
                         }
+                        case "alike" -> {
+                            cx.get(DRAFTS, 1);
+                            cx.get(DRAFTS, 2);
+                            cx.put(DRAFTS, 1, line(cx.get(LINES, 1).orElseThrow().number(), "quill", "", 0));
+                        }
+                        case "file" -> cx.send(Shop::file, cx.get(LINES, 1).orElseThrow());
                         case "pay" -> {
                             for (int key : List.of(1, 3, 1, 3)) {
                                 Line next = line(cx.get(LINES, key).orElseThrow().number() + 1, "pen", "", 0);
@@ -116,6 +125,10 @@ class HiddenFieldsTest {
                 @Exposed public static Cart cart(Read cx) { return cx.get(CARTS, 1).orElseThrow(); }
                 public static void store(Update cx, Line line) { cx.put(LINES, 1, line); }
                 @Exposed public static Line first(Read cx) { return cx.get(LINES, 1).orElseThrow(); }
+                public static void file(Update cx, Line line) {
+                    cx.put(LINES, 6, line);
+                    cx.put(DRAFTS, 1, line(cx.get(LINES, 1).orElseThrow().number(), "quill", "", 0));
+                }
                 public static void hear(Update cx, Line line) {}
                 public static void remake(Update cx, Line old) { cx.put(LINES, 2, line(old.number() + 1, old.sku(), "", 0)); }
                 @Exposed public static Board board(Read cx) { return cx.get(BOARDS, 1).orElseThrow(); }
@@ -181,9 +194,17 @@ class HiddenFieldsTest {
 
     /** One successor in the old record's place does not account for a second copy. */
     @ParameterizedTest
-    @ValueSource(strings = {"draft", "note", "timed", "early", "twin"})
+    @ValueSource(strings = {"draft", "note", "timed", "early", "twin", "alike"})
     void aCopyIsRefusedEvenIfTheRowIsChangedToo(String what) {
         aRecordThatMayBeAnOldOneRemadeIsRefused(what);
+    }
+
+    @Test
+    void anEqualValueInAMessageExcusesNoCopy() {
+        stage.update(0, "shop.run", "'file'").result();
+        stage.runFor(500);
+
+        assertThat(stage.count(Counter.MESSAGES_FAILED)).isOne();
     }
 
     @Test
