@@ -16,9 +16,9 @@ limit. It stayed so when the other group was back.
 
 - A handler waits while the queue for its outcome is full, as it does for those that it sends to. A letter's size includes its outcome.
 - A handler that frees more of its own group's queues than it adds may use the deletes' reserve.
-- One that sends more than it was sent, into a long queue, stops at 6%, and no longer counts as making room.
+- One that sends a large message, and larger than its own, into a long queue, stops at 6%, and no longer counts as making room.
 
-What is left: hundreds of short queues can still fill the reserve. They then wait for `skip` only if their handlers add more than they free, or lie in another
+What is left: open bug 320. And hundreds of short queues, or messages of under 64 KiB, can still fill the reserve. They then wait for `skip` only if their handlers add more than they free, or lie in another
 group that is as full.
 
 ## Test

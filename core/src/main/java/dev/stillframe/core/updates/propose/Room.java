@@ -95,23 +95,37 @@ final class Room {
         }
     }
 
-    /** Whether a handler sends more than it was sent, into a long queue. Its own does not count, since that waits for it. */
+    /**
+     * Whether a handler sends a letter that is large, and larger than its own, into a long queue. Its own queue does not count,
+     * since that waits for it.
+     */
     static boolean swellsAQueue(Cut cut, Trial.Ready ready, Message message) {
-        return passingBytes(cut, ready, message.letter().callback() != null) > heapBytesOf(message.letter())
-                && Stream.concat(
-                                ready.execution().transaction().postings().stream()
-                                        .map(Transaction.Posting::channel),
-                                Stream.ofNullable(outcomesOf(message)))
-                        .distinct()
-                        .filter(channel -> !channel.equals(message.channel()))
-                        .anyMatch(channel -> channel.backlog(cut.run().state()).bytes() > SHORT_QUEUE_BYTES);
+        long mostBytes = Math.max(SHORT_QUEUE_BYTES, message.letter().bytes());
+        boolean largeOutcome =
+                Objects.requireNonNull(ready.execution().result()).size() > mostBytes;
+        return Stream.concat(
+                        ready.execution().transaction().postings().stream()
+                                .filter(posting -> posting.letter().bytes() > mostBytes)
+                                .map(Transaction.Posting::channel),
+                        Stream.ofNullable(largeOutcome ? outcomesOf(message) : null))
+                .filter(channel -> !channel.equals(message.channel()))
+                .anyMatch(channel -> channel.backlog(cut.run().state()).bytes() > SHORT_QUEUE_BYTES);
     }
 
-    /** Holds a handler back while the queue that is to take its outcome is full. */
+    /** Holds a handler back while the queue for its outcome is full, unless that waits for a request, which may wait likewise. */
     static void checkOutcomes(Leading leading, Cut cut, Message message, Sender sender) throws Refusal {
         Channel outcomes = outcomesOf(message);
-        if (outcomes != null && !outcomes.equals(message.channel())) {
+        if (outcomes == null || outcomes.equals(message.channel())) {
+            return;
+        }
+        try {
             checkChannel(leading, cut, outcomes, List.of(), sender);
+        } catch (Refusal full) {
+            long pruned = outcomes.backlog(cut.run().state()).pruned();
+            if (outcomes.page(cut.run().state(), pruned, pruned + 1).stream()
+                    .allMatch(first -> first.letter().callback() == null)) {
+                throw full;
+            }
         }
     }
 
