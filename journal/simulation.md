@@ -22,6 +22,20 @@ A seed that passes says nothing unless a wrong system would have failed it. So a
 `core`, compiled by itself and loaded in place of the original. The product thus has no switch that makes it wrong. A hunt takes
 minutes, so an ordinary build checks only that each edit still applies, and `-Dplanted` hunts.
 
+At `82b76288` all 149 scripted ones were caught. At `6f8bdd46` seeds from 1 caught all 85 others. Of those, 53 failed one of the first 10 seeds, and 73 one of the first 100. These took longest:
+
+| Planted bug | First seed | Rule |
+|---|--:|---|
+| A word is not confirmed by a majority | 336 | `FRESH_IS_FRESH` |
+| A word from before an anchor dates a group | 447 | `STALENESS_LIMIT` |
+| A read takes a lack of doubt for order | 746 | `REAL_TIME_ORDER` |
+| A word claims a seal that was not heard | 1,286 | `FRESH_IS_FRESH` |
+| A replica with no vote counts toward a majority | 3,348 | `COPY_IS_EXACT` |
+
+A seed that fails is no proof that the edit was caught. Seed 1090 failed without any edit, which was [bug 361](bug-361-resizing-group-cannot-elect.md).
+Seed 1252 failed under one only because the notes' operator never deployed again when `drop` told it to. It does so now, unless its
+only faults are moves and deployments, so that [bug 360](bug-360-refused-deployment-halves-another.md) would still show.
+
 ## What it found
 
 Eleven protocol bugs, each now with a test: the last in `OutboxTest`, the others as stories in `RegressionTest`. None
@@ -273,7 +287,8 @@ P11 asks. The checker excuses such a refusal only on a slowed node, and was left
 
 A group whose replicas heard each other only in part once owed nothing. Now it owes its service if its faulty links are wholly cut, in one or
 both directions, and a majority in working order all hear each other. The calls must succeed at each replica that is linked with the
-leader, since the others are a cut-off minority. A leader with no majority excuses nobody. `PartialPartitions` works that out in every run,
+leader and with a majority that follows it, since the others are a cut-off minority. A first version asked it of all that hear the leader.
+Two of 400 such clusters failed that, and only by proofs, whose signatures a node gathers over its own links. A leader with no majority excuses nobody. `PartialPartitions` works that out in every run,
 and a quarter of the seeds add a second cluster for it, so that no seed's first story changed.
 
 Nothing is asked where a replica's links inside its group are slow or lossy, or of a call to a node outside the group that has lost a link to it.

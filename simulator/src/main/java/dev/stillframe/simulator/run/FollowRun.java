@@ -38,6 +38,7 @@ final class FollowRun {
                 .limit(FOLLOWERS)
                 .toList();
         var operator = new NotesOperator(cluster, truth, coverage, dice.split());
+        operator.expect(plan.faults());
         cluster.machines().forEach(Machine::start);
         cluster.awaitReady();
         cluster.deploy(ProbeJars.FIRST, 1);

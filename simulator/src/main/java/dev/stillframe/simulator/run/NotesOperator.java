@@ -20,6 +20,7 @@ final class NotesOperator {
     private final NotesTruth truth;
     private final Coverage coverage;
     private final Dice dice;
+    private boolean interrupted;
     private int version;
     private boolean deploying;
     private boolean stopped;
@@ -29,6 +30,11 @@ final class NotesOperator {
         this.truth = truth;
         this.coverage = coverage;
         this.dice = dice;
+    }
+
+    /** Unless one of these can cut a deployment short, groups that differ are a bug, and are left to show. */
+    void expect(List<Fault> faults) {
+        interrupted = !List.of(Fault.MOVE, Fault.REDEPLOY).containsAll(faults);
     }
 
     void start() {
@@ -90,7 +96,17 @@ final class NotesOperator {
     private void drop() {
         truth.dropping();
         cluster.submitDrop(lastingNode(), "notes.notes", response -> {
-            if (response instanceof Failure failure && failure.code() != Code.NOT_FOUND) {
+            if (interrupted
+                    && response instanceof Failure failure
+                    && failure.message().endsWith("deploy again first")) {
+                // The last deployment of the notes succeeded, so only those of the probe can be half done.
+                coverage.add("deployments_repeated", 1);
+                cluster.submitDeployment(
+                        lastingNode(),
+                        ProbeJars.FIRST,
+                        1,
+                        _ -> cluster.timeline().after(RETRY_MICROS, this::drop));
+            } else if (response instanceof Failure failure && failure.code() != Code.NOT_FOUND) {
                 cluster.timeline().after(RETRY_MICROS, this::drop);
             } else {
                 coverage.add("followed_tables_dropped", 1);

@@ -12,8 +12,8 @@ import java.util.function.Predicate;
 
 /**
  * Works out what a group owes while some links between its own replicas are cut. It keeps its majority if one is in
- * working order and hears each other. Any replica that a majority hears may then lead, and those that the leader does
- * not hear are a cut-off minority. All the others must serve.
+ * working order and hears each other. Any replica that a majority hears may then lead. One that lacks a link with the
+ * leader, or with a majority that the leader reaches, is a cut-off minority. All the others must serve.
  */
 final class PartialPartitions {
     private record Cut(int from, int to) {}
@@ -77,8 +77,11 @@ final class PartialPartitions {
         List<Machine> leaders = awake.stream()
                 .filter(machine -> machine.replica().isLeader() && isMajority.test(linkedTo(machine, awake)))
                 .toList();
-        return sound.stream()
+        List<Machine> led = sound.stream()
                 .filter(replica -> linkedTo(replica, leaders).equals(leaders))
+                .toList();
+        return led.stream()
+                .filter(replica -> isMajority.test(linkedTo(replica, led)))
                 .map(replica -> new Duty(replica, awake, sound, cuts))
                 .toList();
     }

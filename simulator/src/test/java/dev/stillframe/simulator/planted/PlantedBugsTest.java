@@ -192,6 +192,11 @@ class PlantedBugsTest {
                     "group/consensus/RaftMember.java",
                     "return lastTerm != entries.lastTerm() ?",
                     "return lastTerm >= 0 ? 0 : lastTerm != entries.lastTerm() ?"),
+            new PlantedBug(
+                    "A leader stays while it hears any follower",
+                    "group/consensus/Leadership.java",
+                    "&& !suffices(alive())",
+                    "&& followers.stream().noneMatch(Progress::isAlive) && !suffices(alive())"),
             new PlantedBug("A checkpoint is not synced", "group/checkpoint/CheckpointFile.java", "file.sync();", ""),
             new PlantedBug(
                     "A height is certified before it is committed",

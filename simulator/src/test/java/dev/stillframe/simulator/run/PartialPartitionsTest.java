@@ -30,6 +30,12 @@ class PartialPartitionsTest {
                 .containsExactlyInAnyOrder(0, 1, 2, 3);
     }
 
+    /** It could not gather the signatures of a proof. */
+    @Test
+    void oneThatHearsOnlyTheLeaderDoesNot() {
+        assertThat(owingUnder(LinkFault.cut(Set.of(4), Set.of(1, 2, 3)))).containsExactlyInAnyOrder(0, 1, 2, 3);
+    }
+
     @Test
     void aLeaderThatLosesItsMajorityMustBeReplaced() {
         assertThat(owingUnder(LinkFault.cut(Set.of(0), Set.of(2, 3, 4)))).contains(1, 2, 3, 4);
