@@ -71,6 +71,11 @@ public final class Submissions {
             this.deadlineAt = deadlineAt;
             this.done = done;
         }
+
+        /** A command about messages or timers has no receipt, so its latest copy would take what came after an earlier one's reply. */
+        boolean isEndedBy(Settled settled) {
+            return settled.term() == term || (settled.stamp() > 0 && !(command instanceof Command.Messages));
+        }
     }
 
     /** The calls of one read that wait for one group's next block. */
@@ -181,7 +186,7 @@ public final class Submissions {
 
     public void receive(Settled settled) {
         Submission submission = open.get(settled.attempt().number());
-        if (submission != null && (settled.stamp() > 0 || settled.term() == submission.term)) {
+        if (submission != null && submission.isEndedBy(settled)) {
             settledAt[submission.group] = node.now();
             if (settled.place() != null) {
                 reading.note(submission.command, settled.place());
