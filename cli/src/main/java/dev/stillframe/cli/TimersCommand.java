@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,22 +23,32 @@ import picocli.CommandLine.Parameters;
 final class TimersCommand {
     static final class Filter {
         @Option(names = "--from", paramLabel = "SERVICE", description = "Only those that this service or shard set.")
-        String from = "";
+        @Nullable
+        String from;
 
         @Option(
                 names = "--to",
                 paramLabel = "SERVICE[.METHOD]",
                 description = "Only those for this service or handler.")
-        String to = "";
+        @Nullable
+        String to;
 
         TimerQuery query(long id) {
-            int dot = to.indexOf('.');
+            String[] names = to == null ? new String[0] : to.split("\\.", 2);
             return new TimerQuery(
-                    from,
-                    dot < 0 ? to : to.substring(0, dot),
-                    dot < 0 ? "" : to.substring(dot + 1),
+                    from == null ? "" : named("--from", from),
+                    names.length < 1 ? "" : named("--to", names[0]),
+                    names.length < 2 ? "" : named("--to", names[1]),
                     id,
                     Timer.Place.FIRST);
+        }
+
+        /** A query takes an empty name for any, and an unset shell variable gives one. */
+        private static String named(String option, String name) {
+            if (name.isEmpty()) {
+                throw new ClusterException(option + " has an empty name. Leave it out to mean all");
+            }
+            return name;
         }
     }
 
