@@ -32,6 +32,13 @@ public final class LeftKeys {
         });
     }
 
+    /** The tables that are left with no note: those with no enum in their key, and all that Stillframe 0.1.0 removed. */
+    static List<Leftovers.Table> unnoted(Rows state) {
+        return Leftovers.of(state).tables().stream()
+                .filter(table -> !table.dropped() && state.get(keyOf(table.prefix())) == null)
+                .toList();
+    }
+
     public static void forget(WritableRows state, Placement release, List<Leftovers.Table> found) {
         forEach(release, found, (_, key) -> state.delete(key));
     }
@@ -41,11 +48,13 @@ public final class LeftKeys {
         List<String> obstacles = new ArrayList<>();
         forEach(release, found, (table, key) -> {
             byte[] row = state.get(key);
-            // Stillframe 0.1.0 noted no constants, so only a version that has had the table can vouch for their order.
-            if (row == null && !table.key().constants().isEmpty() && !PastReleases.includes(state, release.release())) {
-                obstacles.add(table + ": has rows from an earlier version, which left no record of the enum in its key;"
-                        + " first deploy the jar that last had the table, or delete them with `stillframe drop " + table
-                        + "`");
+            String step = row == null && !table.key().constants().isEmpty()
+                    ? TypeRecovery.missingStepForTable(state, release.release())
+                    : null;
+            if (step != null) {
+                obstacles.add(
+                        table + ": has rows from an earlier version, which left no record of the enum in its key; "
+                                + step + ", or delete them with `stillframe drop " + table + "`");
             }
             List<List<String>> written = row == null
                     ? List.of()
@@ -65,11 +74,10 @@ public final class LeftKeys {
         release.shards()
                 .forEach(shard -> shard.service().tables().stream()
                         .filter(table -> prefixes.contains(shard.prefixOf(table)))
-                        .forEach(table -> action.accept(
-                                table,
-                                StateKeys.Space.LEFTOVERS
-                                        .key()
-                                        .i64(shard.prefixOf(table))
-                                        .toBytes())));
+                        .forEach(table -> action.accept(table, keyOf(shard.prefixOf(table)))));
+    }
+
+    private static byte[] keyOf(long prefix) {
+        return StateKeys.Space.LEFTOVERS.key().i64(prefix).toBytes();
     }
 }

@@ -13,8 +13,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts the services that an earlier release of Stillframe has removed on record, from the last jar that had each. A group keeps
- * only a few jars, and the search ends at the first that is gone and may have had one. It needs one at a time.
+ * Puts the services and {@link LeftKeys} that an earlier release of Stillframe has removed on record, from the last jar that had each.
+ * A group keeps only a few jars, and the search ends at the first that is gone and may have had one. It needs one at a time.
  */
 public final class TypeRecovery {
     private static final int HASH_CHARS_SHOWN = 12;
@@ -33,6 +33,7 @@ public final class TypeRecovery {
     /** Goes on with the search before a release is deployed, and returns whether it is over. {@code wrote} hears if the state must be kept. */
     public boolean advance(WritableRows state, Release next, long clusterVersion, Runnable wrote) {
         Map<String, List<String>> seen = PastServices.of(state, next);
+        List<String> sinceNext = since(state, next);
         for (String version : PastReleases.of(state, next).reversed()) {
             var past = new Release(next.application(), version, next.spread());
             List<String> unrecorded = Leftovers.of(state).services().stream()
@@ -43,7 +44,9 @@ public final class TypeRecovery {
             if (seen.containsKey(version) && Collections.disjoint(seen.get(version), unrecorded)) {
                 continue;
             }
-            if (unrecorded.isEmpty() || Jars.find(state, past) == null || isUnloadable.test(past)) {
+            List<Leftovers.Table> unnoted = LeftKeys.unnoted(state);
+            boolean wanted = !unrecorded.isEmpty() || (!unnoted.isEmpty() && sinceNext.contains(version));
+            if (!wanted || Jars.find(state, past) == null || isUnloadable.test(past)) {
                 return true;
             }
             if (!tried.contains(version)) {
@@ -58,6 +61,7 @@ public final class TypeRecovery {
                             PastTypes.note(state, program, service, List.of(), clusterVersion);
                             recovered.add(service);
                         });
+                LeftKeys.note(state, code.with(Homes.of(state)), unnoted);
                 PastServices.note(state, code);
                 tried.add(version);
                 wrote.run();
@@ -85,10 +89,32 @@ public final class TypeRecovery {
                 .orElse(next.version());
         boolean recovered = seen.containsKey(last)
                 && Jars.find(state, new Release(next.application(), last, next.spread())) != null;
-        return recovered || last.equals(next.version())
-                ? null
-                : "a later jar may have had the service, so first deploy the one whose SHA-256 begins with "
-                        + last.substring(0, HASH_CHARS_SHOWN);
+        return recovered || last.equals(next.version()) ? null : firstShow(last, "service");
+    }
+
+    /** The same for a table whose key's constants have no note. Each jar that the search has seen has added those that it had. */
+    static @Nullable String missingStepForTable(Rows state, Release next) {
+        if (!PastReleases.includes(state, next)) {
+            return "first deploy the jar that last had the table";
+        }
+        Map<String, List<String>> seen = PastServices.of(state, next);
+        return since(state, next).reversed().stream()
+                .filter(version -> !seen.containsKey(version) && !version.equals(next.version()))
+                .findFirst()
+                .map(version -> firstShow(version, "table"))
+                .orElse(null);
+    }
+
+    /** A release's version and those that ran after it, or none if it has never run. */
+    private static List<String> since(Rows state, Release release) {
+        return PastReleases.of(state, release).stream()
+                .dropWhile(version -> !version.equals(release.version()))
+                .toList();
+    }
+
+    private static String firstShow(String version, String what) {
+        return "a later jar may have had the " + what + ", so first deploy the one whose SHA-256 begins with "
+                + version.substring(0, HASH_CHARS_SHOWN);
     }
 
     /** For when what it has written is lost. */
