@@ -35,6 +35,7 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
                     admin.requireCurrent(admin.survey(cluster.config().members()));
             var issuer = new Issuer(cluster, nodes);
             requireNoGroupAwaited(cluster.config(), nodes);
+            requireReleasesFit(cluster.config(), nodes);
             List<NodeStatus> group =
                     admin.status(voter ? cluster.config().membersOf(groupOf(cluster, old)) : List.of(old));
             if (group.stream().anyMatch(node -> node.member().node() == old.node() && !node.isDown())) {
@@ -117,6 +118,20 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
         if (config.changes().unfinished().equals("group add") && !begun && awaited) {
             throw new ClusterException(
                     "`stillframe group add` has not finished. Start its nodes, or undo it with `stillframe group remove`");
+        }
+    }
+
+    /** The roster that it announces has the file's version. Since `upgrade` wrote that, a node may have gone back. */
+    static void requireReleasesFit(ClusterConfig config, List<NodeStatus> nodes) {
+        List<String> behind = nodes.stream()
+                .filter(node -> !node.isDown()
+                        && node.newestVersion() < config.topology().version())
+                .map(node -> node.member().id())
+                .toList();
+        if (config.changes().unfinished().equals(Growth.UPGRADE) && !behind.isEmpty()) {
+            throw new ClusterException(
+                    "`stillframe upgrade` has not finished, and this would carry it out. First restart"
+                            + " these nodes on the new release: " + Watch.some(behind));
         }
     }
 
