@@ -26,7 +26,7 @@ final class ReshardCommand implements Runnable {
     public void run() {
         ClusterFolder folder = cluster.open();
         try (var admin = new AdminClient(folder)) {
-            new ServiceResharder(folder.config(), admin, System.err::println).reshard(service, shards);
+            new ServiceResharder(folder, admin, System.err::println).reshard(service, shards);
         }
         System.out.println(service + " has " + shards + (shards == 1 ? " shard" : " shards"));
     }

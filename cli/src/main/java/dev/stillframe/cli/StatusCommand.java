@@ -3,8 +3,10 @@ package dev.stillframe.cli;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.HalfReshardings;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.cluster.ShardLoad;
+import dev.stillframe.cluster.UnfinishedRotations;
 import dev.stillframe.core.base.cluster.Topology;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +38,10 @@ final class StatusCommand implements Runnable {
             }
             var report = new StatusReport(folder.config(), nodes);
             System.out.println(json ? report.json().toPrettyString() : report.text());
+            if (!json) {
+                HalfReshardings.of(folder, nodes).forEach(System.out::println);
+                UnfinishedRotations.of(folder, nodes).forEach(System.out::println);
+            }
             if (!json && nodes.stream().noneMatch(NodeStatus::isUnknown)) {
                 showShards(folder.config().topology(), ShardLoad.measure(folder.config(), admin, nodes, SAMPLE));
             }

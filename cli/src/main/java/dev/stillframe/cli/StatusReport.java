@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stillframe.cluster.Changes;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeStatus;
@@ -99,8 +100,7 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
         if (nodes.stream().anyMatch(node -> node.epoch() > topology.epoch())) {
             lines.add("This cluster.toml is out of date: the cluster has changed since. Get the latest copy.");
         } else if (!config.changes().unfinished().isEmpty()) {
-            lines.add("`stillframe " + config.changes().unfinished()
-                    + "` has not finished. If it is not running, run it again.");
+            lines.add(Changes.adviceToRepeat(config.changes().unfinished()));
         }
         if (nodes.stream().allMatch(node -> node.newestVersion() > topology.version())) {
             lines.add(

@@ -98,6 +98,11 @@ public record Changes(
         return size;
     }
 
+    /** What {@code status} says of a command that has begun, and not ended. */
+    public static String adviceToRepeat(String command) {
+        return "`stillframe " + command + "` has not finished. If it is not running, run it again.";
+    }
+
     Changes doing(String command) {
         return new Changes(command, moving, formerSizes, keyEnds, from);
     }

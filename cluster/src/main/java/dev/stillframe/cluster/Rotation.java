@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * files alone say how far it has come, and running it again goes on from there.
  */
 public final class Rotation {
-    private static final String NEXT_AUTHORITY = "ca.key.next";
+    static final String NEXT_AUTHORITY = "ca.key.next";
     private static final int MOST_RETIRED = 16;
 
     private interface Work {

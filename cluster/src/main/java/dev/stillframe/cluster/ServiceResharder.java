@@ -12,14 +12,14 @@ import java.util.function.Consumer;
  * of those themselves, and running this again goes on from wherever it stopped.
  */
 public final class ServiceResharder {
-    private final ClusterConfig config;
+    private final ClusterFolder folder;
     private final LeaderCalls leaders;
     private final ShardMover mover;
 
-    public ServiceResharder(ClusterConfig config, AdminClient admin, Consumer<String> progress) {
-        this.config = config;
-        this.leaders = new LeaderCalls(config, admin, progress);
-        this.mover = new ShardMover(config, admin, progress);
+    public ServiceResharder(ClusterFolder folder, AdminClient admin, Consumer<String> progress) {
+        this.folder = folder;
+        this.leaders = new LeaderCalls(folder.config(), admin, progress);
+        this.mover = new ShardMover(folder.config(), admin, progress);
     }
 
     public void reshard(String service, int wanted) {
@@ -33,6 +33,9 @@ public final class ServiceResharder {
             throw new ClusterException("going from " + before + " to " + wanted + " shards passes through " + multiple
                     + ", and the most is " + Homes.MOST_SHARDS + ". Choose a multiple of " + before);
         }
+        if (multiple != before && multiple != wanted) {
+            HalfReshardings.note(folder, service, multiple, wanted);
+        }
         step(service, holders.getFirst(), multiple);
         if (multiple != wanted) {
             for (int index = wanted; index < multiple; index++) {
@@ -40,10 +43,11 @@ public final class ServiceResharder {
             }
             step(service, holders.getFirst(), wanted);
         }
+        HalfReshardings.forget(folder, service);
     }
 
     private List<Integer> holdersOf(String service) {
-        return survey(service, config.topology().groupNumbers().getFirst())
+        return survey(service, folder.config().topology().groupNumbers().getFirst())
                 .path("holders")
                 .valueStream()
                 .map(JsonNode::asInt)
