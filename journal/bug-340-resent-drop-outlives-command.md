@@ -14,7 +14,7 @@ and timers have no receipt, so the copy ran again.
 
 ## Fix
 
-For these commands, `Submissions` takes only the reply of the term to which it last sent. An earlier term's copy cannot commit after that.
+For these commands, `Submissions` waits for the reply of the term to which it last sent. An earlier term's copy cannot commit after that.
 What fails or is set while the command runs may still be taken, which is what `--all` says.
 
 ## Test
@@ -27,5 +27,5 @@ Both cases of `ResentTriageTest`, seen to fail without the fix.
 
 ## Cost
 
-Such a command waits for the new leader. Its count is that of the last copy, and so leaves out what an earlier one took. That was already so
-when the earlier reply was lost.
+Such a command waits for the new leader. As before, its count is that of one copy: the earlier if its reply comes, or else the later,
+which leaves out what the earlier took.

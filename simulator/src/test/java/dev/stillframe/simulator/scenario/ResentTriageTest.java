@@ -48,6 +48,8 @@ class ResentTriageTest {
     private static int oneThatComesAfter(Triage triage) {
         var stage = new Stage(JAR, 2);
         int old = stage.cluster.awaitLeader(1).node();
+        stage.update(old, "bank.plan", 1).body();
+        stage.runFor(500);
         Set<Integer> senders = stage.cluster.nodes(node -> node < 3);
         Set<Integer> heirs = stage.cluster.nodes(node -> node >= 3 && node != old);
         stage.cluster.network().add(LinkFault.lag(Set.of(old), senders, 3_000_000));
@@ -57,7 +59,10 @@ class ResentTriageTest {
         stage.runFor(700);
         stage.cluster.network().add(LinkFault.cut(Set.of(old), heirs));
         stage.cluster.await("the reply", () -> reply.get() != null);
-        assertThat(reply.get()).isInstanceOf(Answer.class);
+        assertThat(reply.get())
+                .isInstanceOfSatisfying(
+                        Answer.class,
+                        answer -> assertThat(answer.json()).asString().contains("\"result\":1"));
 
         int heir = stage.cluster.awaitLeader(1).node();
         stage.update(heir, "bank.plan", 1).body();

@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Response;
@@ -62,6 +63,10 @@ public final class Submissions {
         boolean inDoubt;
 
         boolean earlierInDoubt;
+
+        /** An answer that did not end it. It says what was done, whereas the latest copy may find nothing left to do. */
+        @Nullable
+        Settled earlierAnswer;
 
         Submission(long number, int group, Command command, long after, long deadlineAt, Done done) {
             this.number = number;
@@ -194,8 +199,13 @@ public final class Submissions {
             if (node.topology().hasGroup(settled.movedTo())) {
                 sendOn(settled.attempt().number(), submission, settled.movedTo());
             } else {
-                end(settled.attempt().number(), settled.reply(tokens, submission.after), settled.stamp());
+                Settled told = submission.earlierAnswer != null && settled.response() instanceof Answer
+                        ? submission.earlierAnswer
+                        : settled;
+                end(settled.attempt().number(), told.reply(tokens, submission.after), settled.stamp());
             }
+        } else if (submission != null && settled.stamp() > 0 && settled.response() instanceof Answer) {
+            submission.earlierAnswer = settled;
         }
     }
 
