@@ -16,6 +16,10 @@ Tries of one jar share a reservation, so that a repeat goes on with it. One that
 The reservation lists the tries that have passed their first round. One that gives up strikes out its own, and ends the reservation and the
 fence only if none is left.
 
+At first that let overlapping tries keep a rival deployment waiting, which the partitioned cluster of seed 200301 showed, and `RunTest` keeps. So a
+try that has waited in vain for its turn still ends the reservation for all, as does one that runs out of time over the stored rows. Either can
+still cut another try short, which then ends in `outcome_unknown`.
+
 Two drops of one name still share a reservation in that way. By the code, one can make the other end in `outcome_unknown`, which says to drop again.
 
 ## Test

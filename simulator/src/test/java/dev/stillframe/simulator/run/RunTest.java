@@ -42,6 +42,11 @@ class RunTest {
     }
 
     @Test
+    void triesOfOneJarDoNotKeepAnotherDeploymentOut() {
+        assertThat(Run.partitioned(200_301, null).violations()).isEmpty();
+    }
+
+    @Test
     void theSeedsReachTheHardCases() {
         Coverage coverage = new Coverage();
         OUTCOMES.forEach(outcome -> coverage.add(outcome.coverage()));

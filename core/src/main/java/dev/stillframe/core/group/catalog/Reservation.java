@@ -20,6 +20,9 @@ public record Reservation(String holder, long untilStamp, boolean broughtJar, Li
     /** Its command's node renews it while it waits for other groups. */
     public static final long LEASE_MICROS = 4_000_000;
 
+    /** The refusal of a command that has waited in vain for its turn. */
+    public static final String TAKEN = "another `deploy` or `drop` is under way; try again when that is done";
+
     public static String holderOf(Release release) {
         return "deploy " + release.application() + " " + release.version() + " " + release.spread();
     }

@@ -28,9 +28,7 @@ record ReserveJob(Ticket ticket, String holder, TurnWait turn) implements Job {
     }
 
     static Answer end(Cut cut, String holder) {
-        if (Reservation.triesOf(cut.run().state(), holder, cut.stamp()).isEmpty()) {
-            Reservation.end(cut.writes(), holder);
-        }
+        Reservation.end(cut.writes(), holder);
         return new Answer(new byte[0]);
     }
 }

@@ -45,6 +45,6 @@ final class TurnWait {
                         Code.UNAVAILABLE,
                         Topology.groupName(node.group())
                                 + " has yet to be given the applications; first finish `stillframe group add`")
-                : new Refusal(Code.UNAVAILABLE, "another `deploy` or `drop` is under way; try again when that is done");
+                : new Refusal(Code.UNAVAILABLE, Reservation.TAKEN);
     }
 }

@@ -172,14 +172,21 @@ public final class Deployer {
                 .filter(failure -> !failure.message().endsWith(Command.Install.UNFINISHED))
                 .toList();
         boolean refused = !refusals.isEmpty();
-        Runnable end = refused
-                ? () -> tell(
-                        groups,
-                        new Command.Withdraw(release),
-                        0,
-                        WITHDRAWAL_MICROS,
-                        (_, _) -> done.accept(refusals.getFirst()))
-                : () -> unreserve(groups, Reservation.holderOf(release), failures.getFirst(), done);
+        String holder = Reservation.holderOf(release);
+        Consumer<Response> withdraw = refusal ->
+                tell(groups, new Command.Withdraw(release), 0, WITHDRAWAL_MICROS, (_, _) -> done.accept(refusal));
+        // One that waited in vain gives way for every try of its jar, or two of them could keep a rival out in turns.
+        boolean givesWay =
+                refusals.stream().anyMatch(refusal -> refusal.message().equals(Reservation.TAKEN));
+        Runnable end = () -> {
+            if (!refused) {
+                unreserve(groups, holder, failures.getFirst(), done);
+            } else if (givesWay) {
+                unreserve(groups, holder, refusals.getFirst(), withdraw);
+            } else {
+                withdraw.accept(refusals.getFirst());
+            }
+        };
         if (willing.isEmpty()) {
             end.run();
         } else {
