@@ -115,6 +115,20 @@ class AdmissionTest {
         assertThat(reports).noneMatch(report -> report.code().equals("overloaded") && report.tookMicros() > 1_000_000);
     }
 
+    /** Their deadlines pass while the burst behind them has its last chance. */
+    @Test
+    void anUpdateThatExpiresInTheQueueIsNotLeftInDoubt() {
+        Stage stage = new Stage(JAR, 1);
+        int leader = stage.cluster.awaitLeader(0).node();
+        List<Stage.Reply> reports = IntStream.range(0, 70)
+                .mapToObj(key -> stage.startUpdateWithin(280, leader, "notes.report", key))
+                .toList();
+        stage.runFor(10);
+        burst(stage, 900);
+
+        assertThat(reports).map(report -> stage.await(report).code()).isSubsetOf("ok", "overloaded", "deadline");
+    }
+
     /** The pace of the first second says nothing of the costly ones at the end. */
     @Test
     void aQueueThatWasMisjudgedEndsWithinThreeSeconds() {

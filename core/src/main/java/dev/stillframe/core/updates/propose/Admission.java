@@ -70,6 +70,8 @@ final class Admission {
     /** When the queue was last judged. What has arrived since is new, however long a block has taken. */
     private long judgedAt;
 
+    private long reviewedAt;
+
     Admission(Node node, JobQueue updates) {
         this.node = node;
         this.updates = updates;
@@ -92,6 +94,10 @@ final class Admission {
             overrunSince = !overrun ? 0 : overrunSince != 0 ? overrunSince : node.now();
         }
         refusing = false;
+        if (leftOver > 0) {
+            shedOverdue();
+        }
+        reviewedAt = node.now();
         if (leftOver == 0) {
             pacedSince = 0;
             late.clear();
@@ -110,6 +116,24 @@ final class Admission {
         }
     }
 
+    /** Their answers must not wait for a judgement, or behind those that have their last chance. */
+    private void shedOverdue() {
+        long now = node.now();
+        long nextReviewAt = now + Math.min(now - reviewedAt, PACE_MICROS);
+        boolean any = false;
+        for (Job job : updates.jobs()) {
+            if (job instanceof CallJob call
+                    && call.awaitsFirstTurn()
+                    && (call.deadlineAt() <= now || nextReviewAt - call.arrivedAt() > LONGEST_QUEUE_MICROS)) {
+                call.shed(TOO_MANY);
+                any = true;
+            }
+        }
+        if (any) {
+            updates.bringForward(Admission::isShed);
+        }
+    }
+
     private void judge(long microsEach) {
         long newSince = Math.min(judgedAt, node.now() - NEW_MICROS);
         judgedAt = node.now();
@@ -117,9 +141,7 @@ final class Admission {
         for (Job job : updates.jobs()) {
             if (job instanceof CallJob call && call.awaitsFirstTurn()) {
                 long turnAt = node.now() + LAST_CHANCE_MICROS + ahead * microsEach;
-                if (node.now() - call.arrivedAt() > LONGEST_QUEUE_MICROS) {
-                    call.shed(TOO_MANY);
-                } else if (call.arrivedAt() >= newSince
+                if (call.arrivedAt() >= newSince
                         && ahead >= LEAST_JUDGED_BY_PACE
                         && turnAt > Math.min(call.arrivedAt() + EXPECTED_QUEUE_MICROS, call.deadlineAt())) {
                     late.add(call);

@@ -1,0 +1,28 @@
+# Bug 352: a burst of updates of 150 ms outlasted its cause by just over 3 s
+
+Found by the tester of the fixes to load (a model). The fix of [bug 259](bug-259-sustained-flood-refused-late.md) caused it.
+
+## How it showed
+
+Of 100 such updates sent at once, the last was refused after 2,915 to 3,128 ms.
+
+## Cause
+
+The limit of 2.7 s was checked only when the pace was measured, which was every second block, and the refusal then took a block more.
+
+## Fix
+
+`Admission` checks it after every cut, and refuses the updates that would pass it during the next one.
+
+## Test
+
+Only the script, which the tester saw fail without the fix.
+
+## Scripts
+
+`slow-burst-outlasts-three-seconds` passes, also with `CONTROL=1`.
+
+## Cost
+
+The limit comes up to 200 ms sooner. A refusal still waits for its block, so updates of over about 250 ms each can take it past 3 s.
+The first 32 in the queue are never judged by the pace, so if each takes over 80 ms, some are refused only at the limit.
