@@ -14,7 +14,7 @@ kept the room for its rows while it waited. A replica that needed over 40 ms for
 
 ## Fix
 
-A proving read that sees over 256 KiB starts again on the slow lane. There it may see only what is left of 8 MiB beside the large proofs under way
+A proving read of [many rows](bug-353-long-reads-starve-modest-proof.md) starts again on the slow lane. There it may see only what is left of 8 MiB beside the large proofs under way
 (`RowsBeingProved`), and is `overloaded` as soon as it has seen more. It gives its room back before its proof begins, and `Prover` counts its rows as ranges.
 
 To refuse only in `Prover`, with lanes learning of that later, served 1.3 to 1.8 proofs a second.

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.host.StepCost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +53,29 @@ class WideProofsTest {
         shop.cluster.await("the first", () -> !first.isEmpty());
         shop.verifier(Shop.FIRST).verify(Shop.bytes(Shop.tree(first.getFirst())));
         shop.verifier(Shop.FIRST).verify(Shop.bytes(shop.prove(3, "front", "heavy", "5")));
+    }
+
+    @Test
+    void oneOfAMegabyteDoesNotWaitForALongRead() throws InvalidProof {
+        Shop shop = new Shop(1, 1);
+        IntStream.range(0, 5).forEach(key -> shop.update("stock-0", "blob", "" + key));
+        shop.prove(3, "front", "heavy", "1");
+        // A long read's first step only finds that it is long.
+        AtomicBoolean begun = new AtomicBoolean();
+        shop.cluster
+                .machine(3)
+                .processor()
+                .priceSteps(call ->
+                        !call.proof() && begun.getAndSet(true) ? new StepCost(500_000, 500_000) : StepCost.FREE);
+        shop.cluster.submit(3, Request.read("front", "heavy", new byte[] {'5'}, null), _ -> {});
+        shop.cluster.timeline().runFor(10_000);
+        List<Response> proved = new ArrayList<>();
+
+        shop.cluster.submit(3, Shop.request("front", "heavy", "1"), proved::add);
+        shop.cluster.timeline().runFor(200_000);
+
+        assertThat(proved).hasSize(1);
+        shop.verifier(Shop.FIRST).verify(Shop.bytes(Shop.tree(proved.getFirst())));
     }
 
     /** Each node admits its share, and every replica of the group has to work on them all. */

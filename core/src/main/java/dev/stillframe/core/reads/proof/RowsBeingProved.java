@@ -17,6 +17,11 @@ public final class RowsBeingProved {
         return bytes == 0 ? Extras.ANY_ROWS : Math.max(Memory.SMALL_CALL_BYTES, Proof.MOST_BYTES - bytes);
     }
 
+    /** How much it may see without taking its turn. Reads on several lanes may count on the same room. */
+    public long mostRowBytesOutOfTurn() {
+        return Math.max(Memory.SMALL_CALL_BYTES, (Proof.MOST_BYTES - totalBytes.get()) / 2);
+    }
+
     public void add(Proven read) {
         totalBytes.addAndGet(read.largeRowBytes());
     }

@@ -217,7 +217,7 @@ final class ReadTask extends Task {
         if (!request.proof()) {
             return Extras.ANY_ROWS;
         }
-        return lane.isSlow() ? reads.beingProved.mostRowBytes() : Memory.SMALL_CALL_BYTES;
+        return lane.isSlow() ? reads.beingProved.mostRowBytes() : reads.beingProved.mostRowBytesOutOfTurn();
     }
 
     private void advance() throws Refusal {
