@@ -6,6 +6,7 @@ import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.reads.chain.Question;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,14 @@ final class Rounds {
 
     int count() {
         return rounds.size();
+    }
+
+    /** Whether it has got past its first round, and further than the last try if it was told that one's time. */
+    boolean hasGotOn() {
+        int before = earlier == null || !keepsTime()
+                ? 0
+                : Collections.max(earlier.rounds().values());
+        return rounds.size() > before + 1;
     }
 
     /** What to start beside the first round. */

@@ -188,7 +188,9 @@ final class Trial implements Answers {
         boolean timedOut = refusal.code() == Code.DEADLINE || node.now() >= deadlineAt;
         Rounds.Path path = timedOut && current != null ? current.rounds.path() : null;
         // A time is kept only while the tries get on, and not through an outage.
-        boolean stuck = rounds() <= 1 && node.now() - begunAt >= node.limits().micros(Limit.HOLD_MS);
+        boolean stuck = current != null
+                && !current.rounds.hasGotOn()
+                && node.now() - begunAt >= node.limits().micros(Limit.HOLD_MS);
         return path != null && stuck ? path.untimed() : path;
     }
 
