@@ -140,6 +140,17 @@ public final class TypeHistory {
                 : Misreading.of(method.reply(), outcome, shapesOf(outcomeOf(method)), kinds, rollback);
     }
 
+    /** Whether any version on record had this handler or callback. */
+    public boolean has(ServiceMethod method) {
+        return shapes.containsKey(argumentOf(method));
+    }
+
+    /** For when no row is left that they have placed. */
+    public void forgetShardKeys() {
+        keys.clear();
+        recipes.clear();
+    }
+
     /** Another version's methods that pick other shards than they last did. */
     public List<ServiceMethod> withOtherShardKeys(ServiceType service) {
         List<ServiceMethod> changed = new ArrayList<>();
@@ -163,13 +174,11 @@ public final class TypeHistory {
             return Upgrade.OTHER_KEY;
         }
         KeyRecipe recipe = recipes.get(method.name());
-        return recipe == null || recipe.includes(key.recipe()) || key.recipe().includes(recipe)
-                ? null
-                : Upgrade.OTHER_RECIPE;
+        return recipe == null || recipe.agreesWith(key.recipe()) ? null : Upgrade.OTHER_RECIPE;
     }
 
     private void addRecipe(String method, KeyRecipe newest) {
-        recipes.merge(method, newest, (old, _) -> old.includes(newest) ? old : newest);
+        recipes.merge(method, newest, (old, _) -> old.agreesWith(newest) ? old.with(newest) : newest);
     }
 
     private void add(String slot, Codec codec) {

@@ -75,7 +75,7 @@ final class Listing {
         this.classes = classes;
     }
 
-    /** One for the code, and one for each constant of the enums that it looks into, so that those may gain more. */
+    /** One for the code, and one for each constant of the enums that it looks into, so that those may gain more. A constant's follows its name and an equals sign. */
     static Set<String> digestsOf(Classes classes, ClassNode record) {
         var code = new Listing(classes);
         code.listConstructor(record);
@@ -84,16 +84,18 @@ final class Listing {
             code.meet(Bytecode.OBJECT);
         }
         code.finish();
-        SortedSet<String> digests = code.digestsOfConstants();
+        SortedMap<String, String> constants = code.digestsOfConstants();
         if (code.seesNewConstants) {
-            digests.forEach(code::add);
+            new TreeSet<>(constants.values()).forEach(code::add);
         }
+        Set<String> digests = new HashSet<>();
+        constants.forEach((name, digest) -> digests.add(name + "=" + digest));
         digests.add(code.digest());
         return Set.copyOf(digests);
     }
 
-    private SortedSet<String> digestsOfConstants() {
-        SortedSet<String> digests = new TreeSet<>();
+    private SortedMap<String, String> digestsOfConstants() {
+        SortedMap<String, String> digests = new TreeMap<>();
         Set<ClassNode> done = new HashSet<>();
         for (var next = new ArrayDeque<>(enumsLookedInto()); !next.isEmpty(); ) {
             ClassNode type = next.remove();
@@ -103,7 +105,7 @@ final class Listing {
                     constant.callsBack = true;
                     constant.initializersOf(type.name, field.name);
                     constant.finish();
-                    digests.add(constant.digest());
+                    digests.put(type.name + "." + field.name, constant.digest());
                     next.addAll(constant.enumsLookedInto());
                 }
             }

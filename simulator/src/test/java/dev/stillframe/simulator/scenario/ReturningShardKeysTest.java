@@ -1,5 +1,6 @@
 package dev.stillframe.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.core.app.TestJars;
@@ -47,6 +48,42 @@ class ReturningShardKeysTest {
 
         assertRefused(stage, withBranches("A(\"a\"), B(\"c\")"));
         stage.cluster.deploy(withBranches("A(\"a\"), B(\"b\"), C(\"c\")"), 1);
+    }
+
+    @Test
+    void anotherConstantMayTakeThePlaceOfOneThatARollbackTook() {
+        var stage = new Stage(withBranches("A(\"a\")"), 2);
+        stage.cluster.deploy(withBranches("A(\"a\"), B(\"b\")"), 1);
+        stage.cluster.deploy(withBranches("A(\"a\")"), 1);
+        stage.cluster.deploy(withBranches("A(\"a\"), C(\"c\")"), 1);
+        stage.cluster.deploy(withBranches("A(\"a\")"), 1);
+
+        assertRefused(stage, withBranches("A(\"a\"), B(\"d\")"));
+        assertRefused(stage, withBranches("A(\"a\"), C(\"d\")"));
+    }
+
+    @Test
+    void aDroppedServiceBindsNoName() {
+        byte[] without = TestJars.compile("""
+                @Application(name = "bank", services = Shop.class) @Service(name = "shop") class Shop {}
+                """);
+        var stage = new Stage(without, 2);
+        stage.cluster.deploy(besideShop("open", "Integer"), 1);
+        stage.cluster.deploy(without, 1);
+        assertThat(stage.await(stage.startDrop("bank")).code()).isEqualTo("ok");
+
+        stage.cluster.deploy(besideShop("idle", "String"), 1);
+        stage.cluster.deploy(besideShop("open", "String"), 1);
+    }
+
+    private static byte[] besideShop(String method, String key) {
+        return TestJars.compile("""
+                @Application(name = "bank", services = {Shop.class, Bank.class}) @Service(name = "shop") class Shop {}
+                @Service(name = "bank", shards = 4) class Bank {
+                    static final Table<String, Integer> ALL = Table.of("all", String.class, Integer.class);
+                    @Exposed public static void %s(Update cx, @ShardKey %s who) { cx.put(ALL, "" + who, 0); }
+                }
+                """.formatted(method, key));
     }
 
     private static void assertRefused(Stage stage, byte[] jar) {

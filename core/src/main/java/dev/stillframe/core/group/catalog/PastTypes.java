@@ -43,6 +43,18 @@ public final class PastTypes {
         }
     }
 
+    /** A service that returns after a drop has no rows, so no shard key binds it. */
+    public static void forgetShardKeys(WritableRows state, String service) {
+        TypeHistory history = read(state, service, true);
+        if (history != null) {
+            history.forgetShardKeys();
+            state.put(
+                    keyOf(service),
+                    history.write(new Encoder().bool(find(state, service) != null))
+                            .toBytes());
+        }
+    }
+
     /** The history of an application's service, which ends with the running version if that has it. */
     public static TypeHistory of(Rows state, String application, String service, @Nullable Program running) {
         return of(state, application, service, running, Offers.of(state, application));

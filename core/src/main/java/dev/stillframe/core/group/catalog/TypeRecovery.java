@@ -1,6 +1,7 @@
 package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.Collections;
@@ -45,7 +46,7 @@ public final class TypeRecovery {
                 continue;
             }
             List<Leftovers.Table> unnoted = LeftKeys.unnoted(state);
-            boolean wanted = !unrecorded.isEmpty() || (!unnoted.isEmpty() && sinceNext.contains(version));
+            boolean wanted = !unrecorded.isEmpty() || sinceNext.contains(version);
             if (!wanted || Jars.find(state, past) == null || isUnloadable.test(past)) {
                 return true;
             }
@@ -103,6 +104,22 @@ public final class TypeRecovery {
                 .findFirst()
                 .map(version -> firstShow(version, "table"))
                 .orElse(null);
+    }
+
+    /** The same for a method that has stored messages, and no record in its service's history. */
+    public static @Nullable String missingStep(Rows state, Release next, ServiceMethod method) {
+        Map<String, List<String>> seen = PastServices.of(state, next);
+        String last = PastReleases.of(state, next).reversed().stream()
+                .filter(version ->
+                        !seen.containsKey(version) || seen.get(version).contains(PastServices.nameOf(method)))
+                .findFirst()
+                .orElse(next.version());
+        if (last.equals(next.version())) {
+            return null;
+        }
+        return PastReleases.includes(state, next)
+                ? firstShow(last, "method")
+                : "first deploy the jar that last had the method";
     }
 
     /** A release's version and those that ran after it, or none if it has never run. */

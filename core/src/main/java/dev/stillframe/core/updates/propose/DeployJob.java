@@ -260,6 +260,9 @@ final class DeployJob implements Job {
         Placement deployed = cut.run().catalog().placementOf(release.application());
         Leftovers after = before.after(deployed, placement, state);
         LeftKeys.forget(cut.writes(), placement, before.tablesFoundBy(placement));
+        before.services().stream()
+                .filter(removed -> removed.dropped() && placement.program().service(removed.name()) != null)
+                .forEach(returning -> PastTypes.forgetShardKeys(cut.writes(), returning.name()));
         if (deployed != null) {
             LeftKeys.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
             PastTypes.note(cut.writes(), deployed.program(), cut.run().regime().version());

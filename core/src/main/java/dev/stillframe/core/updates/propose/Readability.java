@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -56,6 +57,7 @@ final class Readability {
     private final boolean keepsUnreadable;
 
     private final Function<String, TypeHistory> historyOf;
+    private final Function<ServiceMethod, @Nullable String> missingStepOf;
     private final Map<String, Shard> shards;
     private final Map<String, String> obstacles = new LinkedHashMap<>();
     private long steps;
@@ -78,6 +80,11 @@ final class Readability {
             }
         }
         this.keepsUnreadable = regime.version() >= Version.THIRD;
+        Map<ServiceMethod, Optional<String>> missingSteps = new HashMap<>();
+        this.missingStepOf = method -> missingSteps
+                .computeIfAbsent(
+                        method, _ -> Optional.ofNullable(TypeRecovery.missingStep(state, next.release(), method)))
+                .orElse(null);
         this.historyOf =
                 service -> histories.computeIfAbsent(service, _ -> PastTypes.of(state, application, service, running));
     }
@@ -92,6 +99,7 @@ final class Readability {
         this.rollback = other.rollback;
         this.keepsUnreadable = other.keepsUnreadable;
         this.historyOf = other.historyOf;
+        this.missingStepOf = other.missingStepOf;
     }
 
     /** One for the same releases, which has tried nothing. */
@@ -139,6 +147,10 @@ final class Readability {
         tryTypesOf(channel, letter);
         tryCall(shard(channel.to()), letter.method(), letter.kind(), letter.argument(), letter.reply());
         tryCall(shard(channel.from()), letter.callback(), ServiceMethod.Kind.CALLBACK, letter.context(), null);
+        // Under cluster version 2 offers leave no record, so a group that already runs this release may have sent it.
+        if (keepsUnreadable) {
+            requireRecordOf(channel, letter);
+        }
     }
 
     /** A message at one end of which is a dropped service would be taken for the returning one's. */
@@ -177,6 +189,23 @@ final class Readability {
             tryTypesOf(channel, letter);
         } else {
             tryLetter(channel, letter);
+        }
+        requireRecordOf(channel, letter);
+    }
+
+    /** An earlier release of Stillframe may have removed a method and kept its service. */
+    private void requireRecordOf(Channel channel, Letter letter) {
+        requireRecordOf(shard(channel.to()), letter.method(), letter.kind());
+        requireRecordOf(shard(channel.from()), letter.callback(), ServiceMethod.Kind.CALLBACK);
+    }
+
+    private void requireRecordOf(@Nullable Shard shard, @Nullable String name, ServiceMethod.Kind kind) {
+        ServiceMethod method = shard == null || name == null ? null : find(shard.service(), name, kind);
+        if (shard != null && method != null) {
+            judgeTypes(shard, method + ": cannot read a message", history -> {
+                String step = history.has(method) ? null : missingStepOf.apply(method);
+                return step == null ? null : "no record says which type it has; " + step;
+            });
         }
     }
 

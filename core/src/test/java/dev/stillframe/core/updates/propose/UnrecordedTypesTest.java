@@ -157,6 +157,43 @@ class UnrecordedTypesTest {
         assertThat(offer(doubles, letter, clusterVersion)).isNotEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aHandlerWithNoRecordReturnsOnlyInTheLastJarThatHadIt(int clusterVersion) throws InvalidApplication {
+        byte[] doubles = jarOf("int id", "Double");
+        byte[] integers = jarOf("int id", "Integer");
+        byte[] bare = TestJars.compile("""
+                @Application(name = "bank", services = Bank.class) @Service(name = "bank") class Bank {}
+                """);
+        for (byte[] ran : List.of(doubles, integers, bare)) {
+            Release release = placementOf(ran).release();
+            state.put(Deployment.key(), Deployment.of(null).with(release).toBytes());
+            PastReleases.retireFor(state, release);
+        }
+        state.delete(Deployment.key());
+        byte[] cents = shardOf(placementOf(integers))
+                .service()
+                .method("pay")
+                .argument()
+                .toBytes(500);
+        var letter = new Letter("bank", "pay", cents, null, new byte[0], null);
+
+        assertThat(offer(jarOf("long id", "Double"), letter, clusterVersion))
+                .singleElement()
+                .asString()
+                .contains("last had the method");
+        assertThat(offer(integers, letter, clusterVersion))
+                .singleElement()
+                .asString()
+                .contains(hashOf(bare));
+        offer(bare, letter, clusterVersion);
+        assertThat(offer(integers, letter, clusterVersion)).isEmpty();
+        assertThat(offer(doubles, letter, clusterVersion))
+                .singleElement()
+                .asString()
+                .contains(hashOf(integers));
+    }
+
     /** The group has only this jar, and only for the while. */
     private List<String> offer(byte[] jar, Letter letter, int clusterVersion) throws InvalidApplication {
         Placement next = placementOf(jar);
