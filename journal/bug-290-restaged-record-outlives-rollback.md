@@ -18,7 +18,7 @@ A copy over another row of the same table is still taken, since that is also how
 ## Test
 
 The case `restage` of `HiddenFieldsTest.soIsOneThatMayBeACopyForLater`, seen to fail without the fix. The case `ship`
-read a list that it did not use, which gave it this bug's very shape. It no longer does.
+read a list that it did not use, which gave it this bug's very shape. It no longer does. A second reader found that less strict: with the read, the update is now refused.
 
 ## Scripts
 

@@ -16,7 +16,7 @@ An update that wrote the row which it had read was trusted, as if one successor 
 Writing the row excuses nothing any more. An update that reads a hidden value is refused if it makes a record of that type in a message, in
 another table, or over a row that it has not read. There are two exceptions:
 
-- The very object that it has put may be sent, and now carries the fields that it took over in the row. Bug 297 needs that.
+- The very object that it has put in a row which it has read may be sent, and now carries the fields that it took over in the row. Bug 297 needs that.
 - A value that has moved as it is does not stand in the way of a record in an old one's place. Bug 216 needs that.
 
 What is left is [bug 10](bug-010-rollback-drops-field.md)'s: the old version has the same code for a copy as for a use that must go on.

@@ -88,7 +88,7 @@ public final class HiddenValues {
                 value -> read.computeIfAbsent(value, _ -> new HashSet<>()).add(table));
     }
 
-    /** Notes where the next value is stored, and whether the run has read or written that row. */
+    /** Notes where the next value is stored, and whether the run has read that row. */
     public void writesTo(String table, boolean seen) {
         writtenTable = table;
         writtenRowSeen = seen;
@@ -96,6 +96,10 @@ public final class HiddenValues {
 
     boolean isSending() {
         return writtenTable.isEmpty();
+    }
+
+    boolean isRewriting() {
+        return !isSending() && writtenRowSeen;
     }
 
     /** Notes a row that is deleted or overwritten. */

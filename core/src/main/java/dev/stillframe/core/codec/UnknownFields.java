@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the fields that only other versions know through one run of an update. A record that was read keeps its own,
- * wherever it is put or sent. One that was made anew takes those of the record whose place it takes. During a rollback, it is
- * then sent as it was stored.
+ * wherever it is put or sent. One that was made anew takes those of the record whose place it takes. During a rollback, one that
+ * has succeeded a record which was read is then sent as it was stored.
  */
 public final class UnknownFields {
     private record Read(Codec codec, Object value, byte[] bytes, boolean row) {}
@@ -162,7 +162,7 @@ public final class UnknownFields {
                     && !Arrays.equals(before.toBytes(false), stored.toBytes(false))) {
                 account.noteSucceeded(before);
             }
-            if (!account.isSending()) {
+            if (account.isRewriting()) {
                 notePut(held.value(), before == null ? Map.of() : Map.copyOf(before.unknown));
             }
         }

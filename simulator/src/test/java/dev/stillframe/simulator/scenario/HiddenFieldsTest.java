@@ -44,7 +44,7 @@ class HiddenFieldsTest {
                     cx.put(BOARDS, 1, new Board(List.of(List.of(all.get(0)), List.of(all.get(1)))));
                 }
                 @Exposed public static void run(Update cx, String what) {
-                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|count|mail|fresh|add|ship|draft|note|timed|echo|early|twin|pay|alike|file") ? null : cx.get(LISTS, 1).orElseThrow().all();
+                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|count|mail|fresh|add|ship|draft|note|timed|echo|early|twin|pay|alike|file|share") ? null : cx.get(LISTS, 1).orElseThrow().all();
                     List<List<Item>> columns = what.matches("stack|add") ? cx.get(BOARDS, 1).orElseThrow().columns() : null;
                     switch (what) {
                         case "renumber" -> cx.put(LISTS, 2, new Lines(List.of(line(1, "lamp", "", 0), line(2, "mug", "", 0))));
@@ -100,6 +100,11 @@ class HiddenFieldsTest {
                             cx.get(DRAFTS, 1);
                             cx.get(DRAFTS, 2);
                             cx.put(DRAFTS, 1, line(cx.get(LINES, 1).orElseThrow().number(), "quill", "", 0));
+                        }
+                        case "share" -> {
+                            Line fresh = line(3, "nib", "", 0);
+                            cx.put(ITEMS, 1, fresh);
+                            cx.send(Shop::store, fresh);
                         }
                         case "file" -> cx.send(Shop::file, cx.get(LINES, 1).orElseThrow());
                         case "pay" -> {
@@ -215,6 +220,16 @@ class HiddenFieldsTest {
 
         assertThat(stage.count(Counter.MESSAGES_FAILED)).isZero();
         assertThat(stage.read(0, "shop.first", "{}").result().toString()).contains("\"number\":8", "\"prepaid\":2");
+    }
+
+    @Test
+    void butNotWithThoseOfARowThatWasNotRead() {
+        stage.update(0, "shop.run", "'share'").result();
+        stage.runFor(500);
+        stage.cluster.deploy(SECOND, 1);
+        stage.runFor(100);
+
+        assertThat(stage.read(0, "shop.first", "{}").result().toString()).contains("nib", "\"prepaid\":2");
     }
 
     @Test

@@ -31,7 +31,7 @@ final class KeptFields {
     /** The rows that the run has deleted and not put back, by their keys. */
     private final Map<byte[], Deleted> deleted = new TreeMap<>(Arrays::compareUnsigned);
 
-    /** The keys of the rows that the run has read or put, while it is guarding. */
+    /** The keys of the rows that the run has read, while it is guarding. */
     private final Set<byte[]> seen = new TreeSet<>(Arrays::compareUnsigned);
 
     private final Transaction transaction;
@@ -77,7 +77,7 @@ final class KeptFields {
         byte[] row = transaction.peek(key);
         if (guarding) {
             hidden.take(table.value(), row);
-            hidden.writesTo(table.name(), !seen.add(key));
+            hidden.writesTo(table.name(), seen.contains(key));
         }
         return deleted.remove(key) != null ? state.get(key) : row;
     }
