@@ -14,7 +14,7 @@ limit. It stayed so when the other group was back.
 
 ## Fix
 
-- A handler waits while the queue for its outcome is full, as it does for those that it sends to. A letter's size includes its outcome.
+- A letter's size includes its outcome. A bound on the queue of outcomes was tried, and deleted after bugs 317 and 322.
 - A handler that frees more of its own group's queues than it adds may use the deletes' reserve.
 - One that sends a large message, and larger than its own, into a long queue, stops at 6%, and no longer counts as making room.
 
@@ -23,7 +23,7 @@ group that is as full.
 
 ## Test
 
-`SwellingQueuesTest`, whose four cases were seen to fail without the fix.
+`SwellingQueuesTest`, whose three cases were seen to fail without the fix.
 
 ## Scripts
 
@@ -31,4 +31,4 @@ group that is as full.
 
 ## Cost
 
-Past 32 MiB or 20,000 waiting outcomes, their handlers run five times a second.
+A handler that sends large messages waits from 6% past its group's limit, in the place of 10%.

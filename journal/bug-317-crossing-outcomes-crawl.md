@@ -12,7 +12,7 @@ A handler waited for the queue of its outcomes, in which those lay behind reques
 
 ## Fix
 
-It waits only while that queue's first message wants no outcome.
+No handler waits for that queue any more. A narrower rule came first, and left [bug 322](bug-322-forwarded-outcomes-crawl.md).
 
 ## Test
 

@@ -3,11 +3,9 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,7 +41,7 @@ class SwellingQueuesTest {
     @ParameterizedTest
     @CsvSource({"one, 150000", "many, 1", "ask, 1"})
     void allRunOnceTheirReceiversCan(String call, int keep) {
-        begin(Limits.DEFAULTS);
+        begin();
         stage.update(0, "desk." + call, keep).result();
         stage.runFor(60_000);
         assertThat(stage.warnings()).anyMatch(text -> text.contains("memory limit"));
@@ -56,18 +54,8 @@ class SwellingQueuesTest {
                 .isEqualTo(MESSAGES);
     }
 
-    @Test
-    void aFullQueueOfOutcomesHoldsItsHandlersBack() {
-        begin(Limits.DEFAULTS.with(Limit.QUEUED_MESSAGE_BYTES, 1 << 20));
-        stage.update(0, "desk.ask", 1).result();
-        stage.runFor(5_000);
-
-        assertThat(stage.cluster.awaitLeader(0).replica().status().gauges().get("state_bytes"))
-                .isLessThan(8 << 20);
-    }
-
-    private void begin(Limits limits) {
-        stage = new Stage(JAR, 2, limits, 48 << 20, 1);
+    private void begin() {
+        stage = new Stage(JAR, 2, Limits.DEFAULTS, 48 << 20, 1);
         stage.cluster.awaitLeader(0).replica().status().services().forEach((shard, group) -> {
             int home = shard.equals("gate") ? 1 : 0;
             if (group != home) {

@@ -23,6 +23,14 @@ class UnhelpfulWaitTest {
                 public static void printed(Update cx, Integer id, Outcome<String> outcome) { cx.put(ROWS, id, ""); }
                 @Exposed public static boolean has(Read cx, int id) { return cx.get(ROWS, id).isPresent(); }
 
+                @Exposed public static void order(Update cx) {
+                    for (int i = 0; i < 300; i++) { cx.send(West::print, i, East::forward, i); }
+                }
+                public static void forward(Update cx, Integer id, Outcome<String> outcome) {
+                    cx.send(West::file, "x".repeat(20_000));
+                    cx.put(ROWS, id, "");
+                }
+
                 @Exposed public static void fill(Update cx, int id) { cx.put(ROWS, id, "x".repeat(100_000)); }
                 public static void drop(Update cx, int id) { cx.delete(ROWS, id); }
                 @Exposed public static void renew(Update cx) {
@@ -41,6 +49,7 @@ class UnhelpfulWaitTest {
                 public static String print(Update cx, Integer id) { return "x".repeat(20_000); }
                 public static void printed(Update cx, Integer id, Outcome<String> outcome) {}
 
+                public static void file(Update cx, String text) {}
                 public static void render(Update cx, int id) { cx.send(East::keep, new Page(id, "x".repeat(100_000))); }
                 public static void purge(Update cx, int rows) { for (int i = 0; i < rows; i++) { cx.send(East::drop, i); } }
             }
@@ -53,6 +62,15 @@ class UnhelpfulWaitTest {
         Stage.Reply west = stage.startUpdate(3, "west.cross", "{}", "west");
         stage.await(east).result();
         stage.await(west).result();
+        stage.runFor(10_000);
+
+        assertThat(stage.read(0, "east.has", 299).outcome()).isEqualTo("true");
+    }
+
+    @Test
+    void norDoThoseWhoseCallbacksSendOnBehindTheRequests() {
+        Stage stage = new Stage(JAR, 2, Limits.DEFAULTS.with(Limit.QUEUED_MESSAGE_BYTES, 1_000_000));
+        stage.update(0, "east.order", "{}").result();
         stage.runFor(10_000);
 
         assertThat(stage.read(0, "east.has", 299).outcome()).isEqualTo("true");

@@ -303,9 +303,7 @@ final class InboxJob implements Job {
             throw e;
         }
         boolean stuck = stuckSince != 0 && node.now() - stuckSince >= STUCK_MICROS;
-        Room.Sender sender = stuck ? Room.Sender.STUCK_HANDLER : Room.Sender.HANDLER;
-        Room.checkQueues(leading, cut, ready, sender);
-        Room.checkOutcomes(leading, cut, message, sender);
+        Room.checkQueues(leading, cut, ready, stuck ? Room.Sender.STUCK_HANDLER : Room.Sender.HANDLER);
         return commit(cut, new Item.Delivery(message, ready.inputs()), ready.execution());
     }
 

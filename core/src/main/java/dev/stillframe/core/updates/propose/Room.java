@@ -112,23 +112,6 @@ final class Room {
                 .anyMatch(channel -> channel.backlog(cut.run().state()).bytes() > SHORT_QUEUE_BYTES);
     }
 
-    /** Holds a handler back while the queue for its outcome is full, unless that waits for a request, which may wait likewise. */
-    static void checkOutcomes(Leading leading, Cut cut, Message message, Sender sender) throws Refusal {
-        Channel outcomes = outcomesOf(message);
-        if (outcomes == null || outcomes.equals(message.channel())) {
-            return;
-        }
-        try {
-            checkChannel(leading, cut, outcomes, List.of(), sender);
-        } catch (Refusal full) {
-            long pruned = outcomes.backlog(cut.run().state()).pruned();
-            if (outcomes.page(cut.run().state(), pruned, pruned + 1).stream()
-                    .allMatch(first -> first.letter().callback() == null)) {
-                throw full;
-            }
-        }
-    }
-
     private static @Nullable Channel outcomesOf(Message message) {
         return message.letter().callback() == null ? null : message.channel().reversed();
     }
