@@ -279,7 +279,8 @@ final class ClockPoll {
                 noteBehind(earliest);
                 vouchedMicros = earliest;
             } else if (guessing) {
-                noteBehind(time.now());
+                // The last block's time may itself be ahead by over a second.
+                noteBehind(time.now() - TOLERANCE_MICROS);
             } else if (!isSoleVoter() && doubtMicros > TOLERANCE_MICROS) {
                 slowTo(node.now() + reachedBy(majority, Lead::most));
             }

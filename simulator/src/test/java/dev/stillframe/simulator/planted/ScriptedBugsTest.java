@@ -375,7 +375,7 @@ class ScriptedBugsTest {
                     new PlantedBug(
                             "Time: a small correction turns it back",
                             "group/ledger/Skew.java",
-                            "standsStill ? timeAt(stamp) : 0",
+                            "standsStill ? toldMicros : 0",
                             "0"),
                     "WallClockTest",
                     "oneFastClockMakesNoTimerEarlyAndNeverTurnsTheTimeBack"),

@@ -203,6 +203,37 @@ class WallClockTest {
         }
     }
 
+    @Test
+    void aFollowersLeapOfUnderASecondShowsInNoUpdate() {
+        begin(new Topology(1, 3), 1);
+        int leader = stage.cluster.awaitLeader(0).node();
+        stage.runFor(1_500);
+        stage.cluster.machine((leader + 1) % 3).clocks().gain(900_000);
+
+        for (int i = 0; i < 30; i++) {
+            assertThat(stage.update(leader, "near.touch", 0).result().asLong()).isCloseTo(trueMs(), within(300L));
+            stage.runFor(20);
+        }
+    }
+
+    /** The last block's time is ahead, as that of a majority was. It says nothing against the clock that has been set right. */
+    @Test
+    void aNewLeadersGuessPassesOverNoRightClock() {
+        begin(new Topology(1, 3), 1);
+        restartWithAllClocksAt(1_400_000);
+        int leader = stage.cluster.awaitLeader(0).node();
+        int door = (leader + 1) % 3;
+        long dueMs = stage.update(door, "near.touch", 0).result().asLong() + 2_000;
+        stage.update(door, "near.set", 2_000);
+        stage.cluster.machine(leader).kill();
+        stage.cluster.machine(door).clocks().misset(0);
+        stage.cluster.machine((leader + 2) % 3).clocks().misset(5_000_000);
+
+        stage.runFor(dueMs - trueMs() - 50);
+        assertThat(stage.read(door, "near.rang", 2_000).outcome()).isEqualTo("false");
+        stage.awaitOutcome(door, "near.rang", 2_000, "true");
+    }
+
     private void assertRingsWithin(int door, long dueMs, long lateMs) {
         stage.update(door, "near.set", 3_000);
         stage.runFor(dueMs - trueMs() - 50);

@@ -11,11 +11,11 @@ import dev.stillframe.core.updates.block.BlockRun;
  */
 record BlockTime(long stamp, Skew before, Skew skew, long timerMicros) {
     /** Corrects the group's skew in a block that has just begun, so that even a leap of its stamp shows to nobody. */
-    static BlockTime correct(BlockRun run, AgreedTime agreed) {
+    static BlockTime correct(long lastStamp, BlockRun run, AgreedTime agreed) {
         long stamp = run.stamp();
         Skew before = Skew.of(run.state().get(Skew.key()));
         long rightMicros = agreed.isKnown() ? agreed.at(stamp) : stamp + before.micros();
-        Skew skew = before.correctedTo(stamp, rightMicros);
+        Skew skew = before.correctedTo(lastStamp, stamp, rightMicros);
         if (!skew.equals(before)) {
             run.state().put(Skew.key(), skew.toBytes());
         }
