@@ -33,6 +33,12 @@ public final class HiddenValues {
     /** A record's type, and the unknown fields that it has. */
     private record Brought(Class<?> record, Set<Integer> tags) {}
 
+    private record InRow(ByteBuffer row, Value value) {}
+
+    private record Reading(String table, InRow source) {}
+
+    private static final ByteBuffer NO_ROW = ByteBuffer.allocate(0);
+
     /** Numbers the places from 1. The whole row is 0. */
     private final Map<Step, Integer> places = new HashMap<>();
 
@@ -63,17 +69,23 @@ public final class HiddenValues {
     /** For each type of which a record was made without a place, the values that every row which got one had. */
     private final Map<Class<?>, Set<Value>> besideAllMade = new HashMap<>();
 
-    /** The tables in which the run has read each value. */
-    private final Map<Value, Set<String>> read = new HashMap<>();
+    private final Set<Reading> read = new HashSet<>();
 
-    /** As {@link #besideAllMade}, for the records that have taken a place in each table. */
-    private final Map<String, Map<Class<?>, Set<Value>>> besideAllPlaced = new HashMap<>();
+    /** As {@link #displaced}, with their rows, since equal values in others may have stayed. */
+    private final Set<InRow> moved = new HashSet<>();
 
     /** As {@link #justMade}, for the records that have taken another's place. */
     private final Set<Class<?>> justPlaced = new HashSet<>();
 
-    /** As {@link #besideAllMade}, for the records that have taken a place in a row which the run had not seen. */
-    private final Map<Class<?>, Set<Value>> besideAllUnseen = new HashMap<>();
+    /** For each type, the rows in which a record was made without a place. A message is a row with an empty key. */
+    private final Map<Class<?>, Set<ByteBuffer>> madeInRows = new HashMap<>();
+
+    /** For each type, the tables in which a record has taken another's place, and those of their rows that were not read. */
+    private final Map<Class<?>, Set<String>> placedInTables = new HashMap<>();
+
+    private final Map<Class<?>, Set<ByteBuffer>> placedUnseen = new HashMap<>();
+
+    private ByteBuffer writtenRow = NO_ROW;
 
     /** Empty for a message. */
     private String writtenTable = "";
@@ -81,15 +93,13 @@ public final class HiddenValues {
     private boolean writtenRowSeen;
 
     /** Notes a row that the run has read. */
-    public void read(String table, Codec codec, byte[] row) {
-        forEach(
-                codec,
-                row,
-                value -> read.computeIfAbsent(value, _ -> new HashSet<>()).add(table));
+    public void read(String table, byte[] key, Codec codec, byte[] row) {
+        forEach(codec, row, value -> read.add(new Reading(table, new InRow(ByteBuffer.wrap(key), value))));
     }
 
     /** Notes where the next value is stored, and whether the run has read that row. */
-    public void writesTo(String table, boolean seen) {
+    public void writesTo(String table, byte[] key, boolean seen) {
+        writtenRow = ByteBuffer.wrap(key);
         writtenTable = table;
         writtenRowSeen = seen;
     }
@@ -119,26 +129,27 @@ public final class HiddenValues {
         locate(codec, before, found -> {
             if (stayed.merge(found, -1, Integer::sum) < 0) {
                 displaced.add(found.value());
+                moved.add(new InRow(writtenRow, found.value()));
             }
         });
-        narrow(besideAllMade, justMade, codec, before);
-        narrow(besideAllPlaced.computeIfAbsent(writtenTable, _ -> new HashMap<>()), justPlaced, codec, before);
-        if (!writtenRowSeen) {
-            narrow(besideAllUnseen, justPlaced, codec, before);
+        for (Class<?> record : justMade) {
+            Set<Value> own = new HashSet<>();
+            forEach(codec, before, own::add);
+            besideAllMade.computeIfAbsent(record, _ -> own).retainAll(own);
+            madeInRows.computeIfAbsent(record, _ -> new HashSet<>()).add(writtenRow);
+        }
+        for (Class<?> record : justPlaced) {
+            placedInTables.computeIfAbsent(record, _ -> new HashSet<>()).add(writtenTable);
+            if (!writtenRowSeen) {
+                placedUnseen.computeIfAbsent(record, _ -> new HashSet<>()).add(writtenRow);
+            }
         }
         justMade.clear();
         justPlaced.clear();
         writtenTable = "";
+        writtenRow = NO_ROW;
         Map<Integer, List<StoredValue>> old = recordsByPlace(codec, before);
         recordsByPlace(codec, after).forEach((place, now) -> compare(old.getOrDefault(place, List.of()), now));
-    }
-
-    private void narrow(Map<Class<?>, Set<Value>> beside, Set<Class<?>> records, Codec codec, byte @Nullable [] row) {
-        for (Class<?> record : records) {
-            Set<Value> own = new HashSet<>();
-            forEach(codec, row, own::add);
-            beside.computeIfAbsent(record, _ -> own).retainAll(own);
-        }
     }
 
     private void compare(List<StoredValue> before, List<StoredValue> after) {
@@ -220,7 +231,9 @@ public final class HiddenValues {
                         ousted.stream(),
                         Stream.concat(displaced.stream(), received.stream())
                                 .filter(value -> besideAllMade.containsKey(value.record())),
-                        read.keySet().stream().filter(this::mayHaveACopyElsewhere),
+                        read.stream()
+                                .filter(this::mayHaveACopyElsewhere)
+                                .map(reading -> reading.source().value()),
                         succeeded.stream()
                                 .filter(old -> kept.contains(ByteBuffer.wrap(old.toBytes(true))))
                                 .flatMap(HiddenValues::valuesOf)
@@ -230,16 +243,16 @@ public final class HiddenValues {
                 .collect(Collectors.toSet());
     }
 
-    private boolean mayHaveACopyElsewhere(Value value) {
-        boolean madeInAnotherTable = besideAllPlaced.entrySet().stream()
-                .anyMatch(table ->
-                        !Set.of(table.getKey()).equals(read.get(value)) && isMadeAwayFrom(value, table.getValue()));
-        return isMadeAwayFrom(value, besideAllMade)
-                || (!displaced.contains(value) && (madeInAnotherTable || isMadeAwayFrom(value, besideAllUnseen)));
+    private boolean mayHaveACopyElsewhere(Reading reading) {
+        InRow source = reading.source();
+        Class<?> record = source.value().record();
+        boolean placedElsewhere = hasOtherThan(placedInTables.get(record), reading.table())
+                || hasOtherThan(placedUnseen.get(record), source.row());
+        return hasOtherThan(madeInRows.get(record), source.row()) || (placedElsewhere && !moved.contains(source));
     }
 
-    private static boolean isMadeAwayFrom(Value value, Map<Class<?>, Set<Value>> beside) {
-        return !beside.getOrDefault(value.record(), Set.of(value)).contains(value);
+    private static <T> boolean hasOtherThan(@Nullable Set<T> places, T own) {
+        return places != null && !Set.of(own).containsAll(places);
     }
 
     private boolean isBroughtWithout(Value value) {

@@ -37,6 +37,7 @@ class HiddenFieldsTest {
                     cx.put(LINES, 3, line(9, "keg", "", 0));
                     cx.put(DRAFTS, 1, line(1, "pen", "", 0));
                     cx.put(DRAFTS, 2, line(2, "cup", "", 2));
+                    cx.put(LISTS, 4, new Lines(List.of(line(2, "cup", "", 2))));
                     cx.sendAt(cx.now().plusSeconds(60), Shop::bill, new Bill(1 /*2 , 5 2*/));
                     cx.put(NAMED, 1, new Named(Map.of("live", List.of(line(1, "urn", "", 700)))));
                     cx.put(CARTS, 1, new Cart(List.of(line(1, "keg", "", 600)), List.of()));
@@ -44,7 +45,7 @@ class HiddenFieldsTest {
                     cx.put(BOARDS, 1, new Board(List.of(List.of(all.get(0)), List.of(all.get(1)))));
                 }
                 @Exposed public static void run(Update cx, String what) {
-                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|count|mail|fresh|add|ship|draft|note|timed|echo|early|twin|pay|alike|file|share") ? null : cx.get(LISTS, 1).orElseThrow().all();
+                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|count|mail|fresh|add|ship|draft|note|timed|echo|early|twin|pay|alike|file|share|beside|along") ? null : cx.get(LISTS, 1).orElseThrow().all();
                     List<List<Item>> columns = what.matches("stack|add") ? cx.get(BOARDS, 1).orElseThrow().columns() : null;
                     switch (what) {
                         case "renumber" -> cx.put(LISTS, 2, new Lines(List.of(line(1, "lamp", "", 0), line(2, "mug", "", 0))));
@@ -99,6 +100,13 @@ class HiddenFieldsTest {
                         case "alike" -> {
                             cx.get(DRAFTS, 1);
                             cx.get(DRAFTS, 2);
+                            cx.put(DRAFTS, 1, line(cx.get(LINES, 1).orElseThrow().number(), "quill", "", 0));
+                        }
+                        case "beside" -> cx.put(LISTS, 4, new Lines(List.of(
+                                cx.get(LISTS, 4).orElseThrow().all().get(0), line(cx.get(LINES, 1).orElseThrow().number(), "quill", "", 0))));
+                        case "along" -> {
+                            cx.put(DRAFTS, 3, cx.get(DRAFTS, 2).orElseThrow());
+                            cx.delete(DRAFTS, 2);
                             cx.put(DRAFTS, 1, line(cx.get(LINES, 1).orElseThrow().number(), "quill", "", 0));
                         }
                         case "share" -> {
@@ -199,7 +207,7 @@ class HiddenFieldsTest {
 
     /** One successor in the old record's place does not account for a second copy. */
     @ParameterizedTest
-    @ValueSource(strings = {"draft", "note", "timed", "early", "twin", "alike"})
+    @ValueSource(strings = {"draft", "note", "timed", "early", "twin", "alike", "beside", "along"})
     void aCopyIsRefusedEvenIfTheRowIsChangedToo(String what) {
         aRecordThatMayBeAnOldOneRemadeIsRefused(what);
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps, in all that one run of an update stores or sends, the fields that only other versions of its application know. */
 final class KeptFields {
-    private record Deleted(Codec codec, byte @Nullable [] row) {}
+    private record Deleted(TableType table, byte @Nullable [] row) {}
 
     private final UnknownFields unknown = new UnknownFields();
 
@@ -68,7 +68,7 @@ final class KeptFields {
     void noteDelete(TableType table, byte[] key) {
         if (guarding && appliesTo(table.value())) {
             hidden.take(table.value(), transaction.peek(key));
-            deleted.putIfAbsent(key, new Deleted(table.value(), transaction.peek(key)));
+            deleted.putIfAbsent(key, new Deleted(table, transaction.peek(key)));
         }
     }
 
@@ -77,14 +77,17 @@ final class KeptFields {
         byte[] row = transaction.peek(key);
         if (guarding) {
             hidden.take(table.value(), row);
-            hidden.writesTo(table.name(), seen.contains(key));
+            hidden.writesTo(table.name(), key, seen.contains(key));
         }
         return deleted.remove(key) != null ? state.get(key) : row;
     }
 
     /** Whether the run may have made a record anew without a field that a rollback has hidden. */
     boolean mayHaveLostOne() {
-        deleted.values().forEach(gone -> hidden.replace(gone.codec(), gone.row(), null));
+        deleted.forEach((key, gone) -> {
+            hidden.writesTo(gone.table().name(), key, true);
+            hidden.replace(gone.table().value(), gone.row(), null);
+        });
         return guarding && RolledBackFields.includeAny(state, release, hidden.doubtfulTags());
     }
 
@@ -131,7 +134,7 @@ final class KeptFields {
         unknown.noteRow(codec, value, bytes);
         if (guarding && appliesTo(codec)) {
             seen.add(key);
-            hidden.read(table.name(), codec, bytes);
+            hidden.read(table.name(), key, codec, bytes);
         }
     }
 
