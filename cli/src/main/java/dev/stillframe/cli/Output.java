@@ -8,7 +8,7 @@ final class Output {
 
     static void key(String key) {
         System.out.println(key);
-        requireWritten("the key was made, but could not be written out. Revoke it, and make another");
+        requireWritten("the key was made, but could not be written out, and cannot be shown again");
     }
 
     static void answer(byte[] json) {
