@@ -7,6 +7,8 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No handler is held back for a queue that gets shorter only if it runs. */
 class UnhelpfulWaitTest {
@@ -33,10 +35,11 @@ class UnhelpfulWaitTest {
 
                 @Exposed public static void fill(Update cx, int id) { cx.put(ROWS, id, "x".repeat(100_000)); }
                 public static void drop(Update cx, int id) { cx.delete(ROWS, id); }
-                @Exposed public static void renew(Update cx) {
+                @Exposed public static void renew(Update cx, boolean listed) {
                     for (int i = 0; i < 20; i++) { cx.send(West::render, 1_000 + i); }
-                    cx.send(West::purge, 100);
+                    if (listed) { cx.send(West::list, 100); } else { cx.send(West::purge, 100); }
                 }
+                public static void dropAll(Update cx, Page page) { for (int i = 0; i < page.id(); i++) { cx.delete(ROWS, i); } }
                 public static void keep(Update cx, Page page) { cx.put(ROWS, page.id(), page.text()); }
             }
 
@@ -51,6 +54,7 @@ class UnhelpfulWaitTest {
 
                 public static void file(Update cx, String text) {}
                 public static void render(Update cx, int id) { cx.send(East::keep, new Page(id, "x".repeat(100_000))); }
+                public static void list(Update cx, int rows) { cx.send(East::dropAll, new Page(rows, "x".repeat(90_000))); }
                 public static void purge(Update cx, int rows) { for (int i = 0; i < rows; i++) { cx.send(East::drop, i); } }
             }
             """);
@@ -76,8 +80,9 @@ class UnhelpfulWaitTest {
         assertThat(stage.read(0, "east.has", 299).outcome()).isEqualTo("true");
     }
 
-    @Test
-    void aFullGroupTakesDeletesThatAHandlerPassesOnBehindLargeMessages() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFullGroupTakesDeletesThatAHandlerPassesOnBehindLargeMessages(boolean inOneLargeMessage) {
         Stage stage = new Stage(JAR, 1, Limits.DEFAULTS, 48 << 20, 1);
         assertThat(IntStream.range(0, 400)
                         .mapToObj(id -> stage.update(0, "east.fill", id).code())
@@ -85,7 +90,7 @@ class UnhelpfulWaitTest {
                         .findFirst())
                 .contains("overloaded");
 
-        stage.update(0, "east.renew", "{}").result();
+        stage.update(0, "east.renew", inOneLargeMessage).result();
 
         stage.awaitOutcome(0, "east.has", 99, "false");
     }

@@ -48,7 +48,7 @@ final class InboxJob implements Job {
     private long lastSent;
     private long droppedUpTo;
 
-    /** Messages before this one stand in the way of making room, so they may use the reserve. */
+    /** This message makes room, and those before it stand in its way, so all may use the reserve. */
     private long makesRoom;
 
     /** Messages up to this one fail rather than wait, at an operator's word. */
@@ -295,10 +295,10 @@ final class InboxJob implements Job {
     private boolean admit(Cut cut, Message message, Trial.Ready ready) throws Refusal {
         boolean inTheWay = message.sequence() < makesRoom;
         try {
-            Room.checkHandler(leading, cut, ready, message, inTheWay);
+            Room.checkHandler(leading, cut, ready, message, message.sequence() <= makesRoom);
         } catch (Refusal e) {
             if (search == null && !inTheWay) {
-                search = new ShrinkSearch(leading);
+                search = new ShrinkSearch(leading, message.letter().method());
             }
             throw e;
         }

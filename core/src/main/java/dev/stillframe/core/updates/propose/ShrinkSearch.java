@@ -16,11 +16,15 @@ final class ShrinkSearch {
     private static final long REPEAT_MICROS = 10_000_000;
 
     private final Leading leading;
+    /** The handler of the message that has no room. */
+    private final String refused;
+
     private long searchedUpTo;
     private long searchedAt;
     private @Nullable Trial trial;
 
-    ShrinkSearch(Leading leading) {
+    ShrinkSearch(Leading leading, String refused) {
+        this.refused = refused;
         this.leading = leading;
     }
 
@@ -61,14 +65,15 @@ final class ShrinkSearch {
         return 0;
     }
 
-    /** One that only sends may be passing a delete on. */
-    private static boolean makesRoom(Cut cut, Trial.Ready ready, Message message) {
+    /** One that only sends may be passing a delete on, unless it is only more of what swells a queue. */
+    private boolean makesRoom(Cut cut, Trial.Ready ready, Message message) {
         Transaction transaction = ready.execution().transaction();
         long growth = transaction.growth();
         return ready.inputs().failure() == null
                 && (growth < 0
                         || (growth == 0
                                 && !transaction.postings().isEmpty()
-                                && !Room.swellsAQueue(cut, ready, message)));
+                                && !(message.letter().method().equals(refused)
+                                        && Room.swellsAQueue(cut, ready, message))));
     }
 }
