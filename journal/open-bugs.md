@@ -14,9 +14,14 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 6 | A put into the wrong shard is acknowledged and never found, if the table declares nothing, and is held in an object or read by a computed key | The code does not tell whose such a row is. Refusing in doubt was tried, and caused bug 180 | `held-table-misplaces-rows` |
 | 51 | Data of 0.1.0 is adopted with a group struck out and the ports moved, if that group exchanged no message with the rest, and held unsharded services or few keys | No trace of it is left. Asking for `data/adopt` at every empty shard was tried, and refused an honest upgrade | `struck-out-group-leaves-no-trace` |
 | 56 | Behind a proxy that resends and does not list its tries, a committed update is reported as refused | A verdict covers only the last try. Doubting every proxy was tried, and caused bug 241 | `unlisted-resend-denies-commit` |
+| 323 | After a leap of the stamps, a read's `cx.now()` is up to that leap ahead | A frame between the last block and the next has the old skew. [Updates are fixed](bug-323-stamp-leap-shows-in-now.md). No fix was tried for reads | `stamp-leap-shows-in-now` |
+| 346 | After an interrupted `drop` and a lost merge, two groups stay apart for good | The fix of bug 330 caused it, and stays since that bug ran dropped timers. `Mover` refuses the gathering, and `drop` needs the groups back. Found by the tester of the fixes to forced elections (a model). To try: let a gathering take the drop's marks along. A removed table may block one likewise | `half-drop-blocks-lost-merge` |
+| 362 | While an added replica is not started, a group whose majority restarts elects nobody | The fix of bug 38 caused it, and that of 361 left it. Found by the same tester. To try: ask `Campaign.mayBeOutdated` only of one or two voters, as 0.2.0 did | `restarted-voters-await-unstarted-replica` |
 | 320 | The outcomes of a shard's messages to itself fill its group, and no callback runs | They lie in one queue, behind the requests that have yet to run. Found by the tester of the fixes to queues (a model). Holding the handlers back was tried, and caused bug 317. A queue of their own would change formats and order, and was not tried | `own-outcomes-fill-their-group` |
 | 212 | A handler that passes the time or an id to more slow calls than fit in one try never ends, while other updates of its shard take those | Keeping its time past such an update was tried, and turned the time back | `overtaken-handler-never-ends` |
 | 289 | A jar that 0.2.0 deployed twice counts as a rollback after `upgrade`, so some updates of rows with a removed field are refused until a new jar is deployed | The fix of bug 274 caused it, and stays since that bug lost data. The list of past releases is the same in both cases | `redeploy-before-upgrade-refuses-updates` |
+| 347 | A node that restarts beside the file of an interrupted `upgrade` takes version 3, though others have gone back, and is shut out | No roster is stored at epoch 0, so it takes the file's. Found by the tester of the fixes to forced elections (a model). To try: have `Changes.begunFrom` give what came before an `upgrade` | `restart-finishes-abandoned-upgrade` |
+| 345 | A table with an enum key that 0.1.0 removed cannot return, if a later jar is over today's budget for initializers | The fix of bug 342 caused it, and stays since that bug answered wrongly. Found by the tester of the fixes to commands (a model). To try: load a jar that has run as `Catalogs` does | `named-jar-cannot-be-shown` |
 | 282 | Where all links are slow, one large write stops its group's updates for 20 to 42 s | The fix of bug 251 doubled it, and stays since that bug was worse. Spacing out the write's copies was tried: [its file](bug-282-one-large-write-on-slow-links.md) says why it was dropped | `one-large-write-on-slow-links` |
 | 137 | If the group that decides a resharding fails at its end, the service takes no updates in other groups | It is an atomic commit. A timeout was tried, and lost an acknowledged update | `reshard-outlives-coordinator` |
 | 311 | At about 3 Mbit/s between nodes, each page of a table is sent several times, and small updates fail behind the copies | `GroupPart` asks again after 1 s, while the page is still on the link. Found by the tester of the clients (a model). Smaller pages would only move the threshold. No fix was tried | `pages-swamp-slow-peer` |
@@ -30,7 +35,7 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | | What may happen |
 |--:|---|
 | 11 | A group that a node of 0.2.0 leads ignores a deployment's fence |
-| 18 | A read's `cx.now()` may show a leap in another group's stamps, which no run could cause. An added group's ran 250 ms ahead, which is the manual's limit. With two groups of one replica, a new group's fast clock may stay ahead |
+| 18 | An added group's `cx.now()` ran 250 ms ahead, which is the manual's limit. With two groups of one replica, a new group's fast clock may stay ahead |
 | 44 | A client that calls only other groups with a token of the lost history gets a later one, and is never told of the loss. No answer is wrong. A client keeps a refused token until it is told to forget it |
 | 65, 95 | An update that passes an id or the time to calls of over 250 ms can get `conflict` under load |
 | 73, 74 | A change of leader can restart a copy. A rebuild after a differing digest is not paced. A checkpoint's pin is never given up |
@@ -52,13 +57,20 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 259 | If a leader's pace falls by a third and stays there, the excess is refused after up to 3 s |
 | 270 | The room for followers is borrowed, and calls that come later do not see that it is taken |
 | 274 | A rollback that 0.1.0 made is taken for a new jar, which gives its hidden fields up |
-| 281 | On a small heap, about 2% of a flood of large proofs end in `deadline`. One that waits for a silent group keeps other large ones out until its deadline. Rows of format 1 are built with no room reserved |
+| 281 | On a small heap, 7 to 12% of a flood of large proofs end in `deadline`. A row that is read many times counts each time. One that waits for a silent group keeps other large ones out until its deadline. Rows of format 1 are built with no room reserved |
 | 293 | A proof within the stated limits is `over_budget` if its keys, once for each replica, do not fit a small or full heap (seen once) |
 | 284 | An upload can be closed if all of a node's connections turn over within a second |
 | 280 | One row whose JSON takes over 4.5 s on a link between nodes still stops a follower |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl. Where all links are slow, large writes cost elections |
 | 300 | Many short queues, or messages of under 64 KiB, can fill the handlers' reserve, and then wait for `skip` if their handlers add more than they free |
 | 305 | A dropped service cannot return in one step while its messages with callbacks wait for another that was removed |
+| 325 | A purge that sends one message of over 64 KiB waits, if it is the first in its queue and the group is 6% past its limit |
+| 335 | Before `stillframe upgrade`, a queued message whose method has no type on record is not checked. Nor is any in a cluster with no list of past jars |
+| 340 | If the old leader's reply is lost, a resent `messages` or `timers` command counts only what its last copy took, and may call an id unknown that it has dropped |
+| 342 | A table with an enum key that 0.1.0 removed cannot return with its rows if a jar that ran after its last is lost |
+| 343, 344 | `replace` during an unfinished `upgrade` does not know the release of a node that is down. `status` names an unfinished `rotate` or `reshard` only in the folder where it ran, and not with `--json` |
+| 350 | A node ends an upload of under 64 KiB/s, though the clients allow for 8 KB/s (seen once in each). A large read can take four times its upload |
+| 351, 352 | Under overload with deadlines under 1 s, about 10% of updates end in `deadline`, and not at once in `overloaded` (2.5% before the fix of bug 248). One with fewer than 32 ahead is refused after over 1 s, and updates of over 250 ms each may take that past 3 s |
 | 360 | Two drops of one name share a reservation, so one can end the other in `outcome_unknown` |
 
 ## Suspected, or excused by the manual, and not yet shown
@@ -68,6 +80,8 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 139 | JDK work that the budget misses restarts a majority. A cold node replies late |
 | 140 | Small stores, or returning replicas at the peak, stall under overload. One hot key did not. Beside a flood of large and wide arguments, small calls took 1.5 s and some failed (seen once, on a busy machine) |
 | 141 | Near a budget, one node refuses what another answers |
+| | Through the TypeScript client, about 35% of the updates of a twofold overload ended in `outcome_unknown`, though they never ran (two runs) |
+| | A replica that reaches too few of its leader's followers serves no proofs, and the simulator excuses it |
 | | A read that stays in one group, sent to a voter of it, can fail while the only reader is overloaded, since it is relayed (seen once) |
 | | A failed backup keeps its pin for up to 10 s, so that an immediate repeat is refused |
 | | A deployment may get no answer from a group that is apart and cannot elect again. `replace` may call a current folder out of date if only a stale machine answers |

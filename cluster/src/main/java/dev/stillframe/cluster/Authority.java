@@ -60,7 +60,7 @@ final class Authority {
             }
         }
         throw new ClusterException(key + " is not the key of an authority in " + trusted
-                + ". `stillframe rotate authority --finish` writes a new one, and needs no old one");
+                + ". If that is lost, `stillframe rotate authority` makes a new one");
     }
 
     private boolean signsAs(X509Certificate trusted) throws GeneralSecurityException {

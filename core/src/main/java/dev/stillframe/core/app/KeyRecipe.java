@@ -56,10 +56,18 @@ record KeyRecipe(Map<String, Set<String>> parts) {
                         .allMatch(part -> test.test(parts.getOrDefault(part.getKey(), Set.of()), part.getValue()));
     }
 
-    /** The code's digest has the empty name, so it must be the same too. */
+    /** The code's digest has the empty name, so it must be the same too. A renamed enum's constants cannot be compared. */
     private static boolean differOnlyInConstants(Set<String> own, Set<String> others) {
         Set<String> all = union(own, others);
-        return all.stream().map(KeyRecipe::nameOf).distinct().count() == all.size();
+        return enumsOf(own).equals(enumsOf(others))
+                && all.stream().map(KeyRecipe::nameOf).distinct().count() == all.size();
+    }
+
+    private static Set<String> enumsOf(Set<String> part) {
+        return part.stream()
+                .map(KeyRecipe::nameOf)
+                .map(name -> name.substring(0, name.lastIndexOf('.') + 1))
+                .collect(Collectors.toSet());
     }
 
     private static Set<String> union(Set<String> own, Set<String> others) {

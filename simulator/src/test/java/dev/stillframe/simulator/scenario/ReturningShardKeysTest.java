@@ -63,6 +63,28 @@ class ReturningShardKeysTest {
     }
 
     @Test
+    void anEnumThatIsRenamedMayNotPrintOtherwiseOnItsReturn() {
+        var stage = new Stage(withPrinted("idle", "Country", "de"), 2);
+        stage.cluster.deploy(withPrinted("open", "Country", "de"), 1);
+        stage.cluster.deploy(withPrinted("idle", "Country", "de"), 1);
+
+        assertRefused(stage, withPrinted("open", "Nation", "deu"));
+        stage.cluster.deploy(withPrinted("open", "Country", "de"), 1);
+    }
+
+    private static byte[] withPrinted(String method, String type, String code) {
+        return jar(method, """
+                (@ShardKey String name, %1$s country) { Account { name = name.contains(":") ? name : country + ":" + name; } }
+                enum %1$s {
+                    DE("%2$s");
+                    final String code;
+                    %1$s(String code) { this.code = code; }
+                    @Override public String toString() { return code; }
+                }
+                """.formatted(type, code), "");
+    }
+
+    @Test
     void aDroppedServiceBindsNoName() {
         byte[] without = TestJars.compile("""
                 @Application(name = "bank", services = Shop.class) @Service(name = "shop") class Shop {}
