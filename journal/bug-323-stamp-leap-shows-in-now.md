@@ -12,7 +12,7 @@ The time stood still at what the leapt stamp would have told. Where that was too
 
 ## Fix
 
-It stands still at what the last block told, or 250 ms ahead at most. A read at a frame between the two blocks may still see the leap.
+It stands still at 250 ms past the last block's time or the right one, at most. A read at a frame between the two blocks may still see the leap.
 
 ## Test
 
@@ -20,7 +20,7 @@ It stands still at what the last block told, or 250 ms ahead at most. A read at 
 
 ## Scripts
 
-`stamp-leap-shows-in-now` now finds updates right, but a read was 353 ms ahead. So it stays an expected failure, and the bug stays open for reads. Its control passes.
+`stamp-leap-shows-in-now` now finds updates right, but a read was 353 and 529 ms ahead in two runs. So it stays an expected failure, and the bug stays open for reads. Its control passes.
 
 ## Cost
 

@@ -10,14 +10,17 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 |--:|---|---|---|
 | 40 | The disk of a group's only replica serves alone after the group has grown, if no peer can reach it | Its files are those of an ordinary restart of a group of one. It is fixed with a peer up | `old-disk-no-peer` |
 | 24 | The first files of a restored cluster, put back on all of a group's disks while every other node stops too, pass for a first start. Later messages are swallowed | Keeping every restored group apart was tried, and refused an honest restore while one group had not started | `restored-files-swallow-messages` |
-| 10 | After a rollback, a record that is made in an old one's place is taken for it, and gets its hidden fields. Some copies that are staged for later lack them ([bug 294](bug-294-counted-copy-outlives-rollback.md)) | The old version has the same code for an edit as for a replacement, and for a copy as for a new item. Refusing every write to such a row is possible, and was declined, since a rollback must keep serving. A second tester agrees that nothing keeps both uses | `new-record-inherits-field` |
+| 10 | After a rollback, a record that is made in an old one's place is taken for it, and gets its hidden fields. Some copies that are staged for later lack them ([bug 294](bug-294-counted-copy-outlives-rollback.md)) | The old version has the same code for an edit as for a replacement, and for a copy as for a new item. Refusing every write to such a row is possible, and was declined, since a rollback must keep serving. A second tester agrees that nothing keeps both uses. An equal value that moves out of the same row also excuses a copy: to try, know a value by its place too | `new-record-inherits-field`, `equal-value-in-row-excuses-copy` |
 | 6 | A put into the wrong shard is acknowledged and never found, if the table declares nothing, and is held in an object or read by a computed key | The code does not tell whose such a row is. Refusing in doubt was tried, and caused bug 180 | `held-table-misplaces-rows` |
 | 51 | Data of 0.1.0 is adopted with a group struck out and the ports moved, if that group exchanged no message with the rest, and held unsharded services or few keys | No trace of it is left. Asking for `data/adopt` at every empty shard was tried, and refused an honest upgrade | `struck-out-group-leaves-no-trace` |
 | 56 | Behind a proxy that resends and does not list its tries, a committed update is reported as refused | A verdict covers only the last try. Doubting every proxy was tried, and caused bug 241 | `unlisted-resend-denies-commit` |
 | 323 | After a leap of the stamps, a read's `cx.now()` is up to that leap ahead | A frame between the last block and the next has the old skew. [Updates are fixed](bug-323-stamp-leap-shows-in-now.md). No fix was tried for reads | `stamp-leap-shows-in-now` |
+| 348 | A rollback ends the leader, if the application's constants take a quarter of its heap | The fix of bug 335 caused it, and stays since that bug committed a wrong value. `TypeRecovery` loads every kept later jar. Found by the tester of the fixes to commands (a model). To try: note a jar's methods when it is activated | `rollback-loads-too-many-jars` |
+| 275 | Scans beside overwrites end a replica of a full group | Its script failed once after its fix, on a machine with a load of about 80 on 32 cores. The holder is not known | `scans-end-full-replicas` |
+| 328 | Two handlers that send large messages fill the handlers' reserve, and a third that adds more than it frees waits for good | Each counts as making room for the other. Bug 325's fix left this part of bug 300, since a purge looks the same. Found by the tester of the last fixes (a model) | `two-handlers-fill-the-reserve` |
 | 346 | After an interrupted `drop` and a lost merge, two groups stay apart for good | The fix of bug 330 caused it, and stays since that bug ran dropped timers. `Mover` refuses the gathering, and `drop` needs the groups back. Found by the tester of the fixes to forced elections (a model). To try: let a gathering take the drop's marks along. A removed table may block one likewise | `half-drop-blocks-lost-merge` |
 | 362 | While an added replica is not started, a group whose majority restarts elects nobody | The fix of bug 38 caused it, and that of 361 left it. Found by the same tester. To try: ask `Campaign.mayBeOutdated` only of one or two voters, as 0.2.0 did | `restarted-voters-await-unstarted-replica` |
-| 320 | The outcomes of a shard's messages to itself fill its group, and no callback runs | They lie in one queue, behind the requests that have yet to run. Found by the tester of the fixes to queues (a model). Holding the handlers back was tried, and caused bug 317. A queue of their own would change formats and order, and was not tried | `own-outcomes-fill-their-group` |
+| 320 | The outcomes of a shard's messages to itself fill its group, and no callback runs. No queue of outcomes has a bound but its group's memory | They lie in one queue, behind the requests that have yet to run. Found by the tester of the fixes to queues (a model). Holding the handlers back was tried, and caused bug 317. A queue of their own would change formats and order, and was not tried | `own-outcomes-fill-their-group` |
 | 212 | A handler that passes the time or an id to more slow calls than fit in one try never ends, while other updates of its shard take those | Keeping its time past such an update was tried, and turned the time back | `overtaken-handler-never-ends` |
 | 289 | A jar that 0.2.0 deployed twice counts as a rollback after `upgrade`, so some updates of rows with a removed field are refused until a new jar is deployed | The fix of bug 274 caused it, and stays since that bug lost data. The list of past releases is the same in both cases | `redeploy-before-upgrade-refuses-updates` |
 | 347 | A node that restarts beside the file of an interrupted `upgrade` takes version 3, though others have gone back, and is shut out | No roster is stored at epoch 0, so it takes the file's. Found by the tester of the fixes to forced elections (a model). To try: have `Changes.begunFrom` give what came before an `upgrade` | `restart-finishes-abandoned-upgrade` |
@@ -80,8 +83,9 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 139 | JDK work that the budget misses restarts a majority. A cold node replies late |
 | 140 | Small stores, or returning replicas at the peak, stall under overload. One hot key did not. Beside a flood of large and wide arguments, small calls took 1.5 s and some failed (seen once, on a busy machine) |
 | 141 | Near a budget, one node refuses what another answers |
+| | The fix of bug 335 may refuse the replacement of a jar that cannot be loaded, or a deployment that is half done across `upgrade`. After that of 338, recurring stalls may keep a long handler from ending |
 | | Through the TypeScript client, about 35% of the updates of a twofold overload ended in `outcome_unknown`, though they never ran (two runs) |
-| | A replica that reaches too few of its leader's followers serves no proofs, and the simulator excuses it |
+| | A replica that reaches too few of its leader's followers serves no proofs, and the simulator excuses all its calls |
 | | A read that stays in one group, sent to a voter of it, can fail while the only reader is overloaded, since it is relayed (seen once) |
 | | A failed backup keeps its pin for up to 10 s, so that an immediate repeat is refused |
 | | A deployment may get no answer from a group that is apart and cannot elect again. `replace` may call a current folder out of date if only a stale machine answers |

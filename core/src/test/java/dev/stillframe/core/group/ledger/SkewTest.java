@@ -1,0 +1,14 @@
+package dev.stillframe.core.group.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SkewTest {
+    @Test
+    void aSmallStepBackKeepsWhatReadsHaveToldSinceTheLastBlock() {
+        Skew corrected = Skew.NONE.correctedTo(10_000_000, 10_200_000, 9_400_000);
+
+        assertThat(corrected.timeAt(10_200_000)).isEqualTo(Skew.NONE.timeAt(10_200_000));
+    }
+}
