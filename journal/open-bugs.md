@@ -10,7 +10,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 |--:|---|---|---|
 | 40 | The disk of a group's only replica serves alone after the group has grown, if no peer can reach it | Its files are those of an ordinary restart of a group of one. It is fixed with a peer up | `old-disk-no-peer` |
 | 24 | The first files of a restored cluster, put back on all of a group's disks while every other node stops too, pass for a first start. Later messages are swallowed | Keeping every restored group apart was tried, and refused an honest restore while one group had not started | `restored-files-swallow-messages` |
-| 10 | After a rollback, a record that is made in an old one's place is taken for it, and gets its hidden fields. Some copies that are staged for later lack them ([bug 294](bug-294-counted-copy-outlives-rollback.md)) | The old version has the same code for an edit as for a replacement, and for a copy as for a new item. Refusing every write to such a row is possible, and was declined, since a rollback must keep serving. A second tester agrees that nothing keeps both uses. An equal value that moves out of the same row also excuses a copy: to try, know a value by its place too | `new-record-inherits-field`, `equal-value-in-row-excuses-copy` |
+| 10 | After a rollback, a record that is made in an old one's place is taken for it, and gets its hidden fields. Some copies that are staged for later lack them ([bug 294](bug-294-counted-copy-outlives-rollback.md)) | The old version has the same code for an edit as for a replacement, and for a copy as for a new item. Refusing every write to such a row is possible, and was declined, since a rollback must keep serving. A second tester agrees that nothing keeps both uses | `new-record-inherits-field` |
 | 6 | A put into the wrong shard is acknowledged and never found, if the table declares nothing, and is held in an object or read by a computed key | The code does not tell whose such a row is. Refusing in doubt was tried, and caused bug 180 | `held-table-misplaces-rows` |
 | 51 | Data of 0.1.0 is adopted with a group struck out and the ports moved, if that group exchanged no message with the rest, and held unsharded services or few keys | No trace of it is left. Asking for `data/adopt` at every empty shard was tried, and refused an honest upgrade | `struck-out-group-leaves-no-trace` |
 | 56 | Behind a proxy that resends and does not list its tries, a committed update is reported as refused | A verdict covers only the last try. Doubting every proxy was tried, and caused bug 241 | `unlisted-resend-denies-commit` |

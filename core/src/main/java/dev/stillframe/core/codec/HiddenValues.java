@@ -33,7 +33,11 @@ public final class HiddenValues {
     /** A record's type, and the unknown fields that it has. */
     private record Brought(Class<?> record, Set<Integer> tags) {}
 
-    private record InRow(ByteBuffer row, Value value) {}
+    private record InRow(ByteBuffer row, Located at) {
+        Value value() {
+            return at.value();
+        }
+    }
 
     private record Reading(String table, InRow source) {}
 
@@ -71,7 +75,7 @@ public final class HiddenValues {
 
     private final Set<Reading> read = new HashSet<>();
 
-    /** As {@link #displaced}, with their rows, since equal values in others may have stayed. */
+    /** As {@link #displaced}, with their rows and places, since equal values elsewhere may have stayed. */
     private final Set<InRow> moved = new HashSet<>();
 
     /** As {@link #justMade}, for the records that have taken another's place. */
@@ -94,7 +98,7 @@ public final class HiddenValues {
 
     /** Notes a row that the run has read. */
     public void read(String table, byte[] key, Codec codec, byte[] row) {
-        forEach(codec, row, value -> read.add(new Reading(table, new InRow(ByteBuffer.wrap(key), value))));
+        locate(codec, row, found -> read.add(new Reading(table, new InRow(ByteBuffer.wrap(key), found))));
     }
 
     /** Notes where the next value is stored, and whether the run has read that row. */
@@ -129,7 +133,7 @@ public final class HiddenValues {
         locate(codec, before, found -> {
             if (stayed.merge(found, -1, Integer::sum) < 0) {
                 displaced.add(found.value());
-                moved.add(new InRow(writtenRow, found.value()));
+                moved.add(new InRow(writtenRow, found));
             }
         });
         for (Class<?> record : justMade) {
