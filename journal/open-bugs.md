@@ -33,7 +33,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 Under cluster version 2, which lasts until `stillframe upgrade`, bugs 6, 10, 26, 44, 48, 54, 56, 62, 63, 69, 91, 106, 116, 118, 134, 135, 147, 209, 231, 237, 250 and 334
 remain, since their fixes change what replicas exchange or compute. Nodes of 0.2.0 keep all of their own.
 
-## Left by a fix, and not reproduced
+## Left by a fix, with no script
 
 | | What may happen |
 |--:|---|
@@ -56,8 +56,8 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 220 | A lost merge is gathered in the lowest group, even if that is full |
 | 218 | A row with two spare releases holds them until another is awaited. Two large lone ones can unload each other |
 | 237, 250 | Static initializers keep the old prices and the old `==`, alike on every node |
-| 248 | As in 0.2.0, a leader that has been 32 blocks behind for 300 ms refuses whatever arrives, however cheap |
-| 259 | If a leader's pace falls by a third and stays there, the excess is refused after up to 3 s |
+| 248 | As in 0.2.0, a leader that has been 32 blocks behind for 300 ms refuses whatever arrives, however cheap. On a crowded machine `stalled-inboxes-stop-updates` once had a delete refused, perhaps so |
+| 259 | If a leader's pace falls by a third and stays there, the excess is refused after up to 3 s. In a recorded run on busy cores, 86 of 6,667 refusals took 2 to 2.75 s, which breaks P11 |
 | 270 | The room for followers is borrowed, and calls that come later do not see that it is taken |
 | 274 | A rollback that 0.1.0 made is taken for a new jar, which gives its hidden fields up |
 | 281 | On a small heap, 7 to 12% of a flood of large proofs end in `deadline`. A row that is read many times counts each time. One that waits for a silent group keeps other large ones out until its deadline. Rows of format 1 are built with no room reserved |
