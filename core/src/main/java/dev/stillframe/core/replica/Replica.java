@@ -9,6 +9,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.group.consensus.LogPosition;
@@ -232,8 +233,8 @@ public final class Replica {
 
     /** Checks a jar, and installs or upgrades it in every group. */
     public void deploy(byte[] jar, int spread, Consumer<Response> done) {
-        new Deployer(node, protocols.submissions, protocols.tokens)
-                .deploy(jar, spread, protocols.catalogs::spreadOf, done);
+        List<String> past = voter == null ? List.of() : PastReleases.all(voter.ledger.newestState());
+        new Deployer(node, protocols.submissions, protocols.tokens).deploy(jar, spread, protocols.catalogs, past, done);
     }
 
     /** Gives a group that has just been added the applications that this node's group runs. */

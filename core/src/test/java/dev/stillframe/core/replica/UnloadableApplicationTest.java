@@ -35,18 +35,29 @@ class UnloadableApplicationTest {
                     return cx.get(VISITS, id).orElseThrow();
                 }
             }""";
+    private static final String DEAR_CONSTANTS = """
+            static final Map<Integer, Integer> CODES = IntStream.range(0, 600_000).boxed()
+                    .collect(Collectors.toUnmodifiableMap(code -> code, code -> code));""";
 
     private final LenientHost host = new LenientHost();
     private Replica replica;
 
     @Test
     void constantsThatHaveBecomeDearerStillLoadButANewJarIsHeldToTheBudget() throws IOException {
-        byte[] large = restartAfterAccepting("""
-                static final Map<Integer, Integer> CODES = IntStream.range(0, 600_000).boxed()
-                        .collect(Collectors.toUnmodifiableMap(code -> code, code -> code));""");
+        byte[] large = restartAfterAccepting(DEAR_CONSTANTS);
         host.runUntil(replica, replica::isReady);
         assertThat(visit()).contains("\"result\":2");
         assertThat(deploy(large)).contains("ran out of allocation");
+    }
+
+    @Test
+    void aJarThatHasRunCanReturnThoughItsConstantsHaveBecomeDearer() throws IOException {
+        byte[] large = restartAfterAccepting(DEAR_CONSTANTS);
+        host.runUntil(replica, replica::isReady);
+        assertThat(deploy(TestJars.compile(SHOP))).contains("\"version\"");
+
+        assertThat(deploy(large)).contains("\"version\"");
+        assertThat(visit()).contains("\"result\":2");
     }
 
     @Test

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Loads the code that deployments name, away from the replica's thread, from the jars in the newest state. Only
- * {@link #ifLoaded} and {@link #latest} may be called from other threads.
+ * {@link #ifLoaded}, {@link #latest} and {@link #loadAccepted} may be called from other threads.
  */
 public final class Catalogs {
     private static final Logger LOG = LoggerFactory.getLogger(Catalogs.class);
@@ -223,8 +223,8 @@ public final class Catalogs {
                 .toList();
     }
 
-    /** A jar that has been accepted is not held to the budget for new ones. */
-    private Program loadAccepted(byte[] jar, int spread) throws InvalidApplication {
+    /** From any thread. A jar that has been accepted is not held to the budget for new ones. */
+    public Program loadAccepted(byte[] jar, int spread) throws InvalidApplication {
         if (asVersion1) {
             return Version1.load(() -> Program.loadAccepted(jar, spread));
         }

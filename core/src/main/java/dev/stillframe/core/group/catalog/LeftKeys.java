@@ -39,6 +39,13 @@ public final class LeftKeys {
                 .toList();
     }
 
+    /** Whether a release has one of the {@link #unnoted} tables, with an enum in its key. */
+    static boolean lacksNote(Rows state, Placement release) {
+        List<List<String>> enums = new ArrayList<>();
+        forEach(release, unnoted(state), (table, _) -> enums.addAll(table.key().constants()));
+        return !enums.isEmpty();
+    }
+
     public static void forget(WritableRows state, Placement release, List<Leftovers.Table> found) {
         forEach(release, found, (_, key) -> state.delete(key));
     }

@@ -51,6 +51,13 @@ public final class PastReleases {
         return areKnown(state, release) && of(state, release).stream().allMatch(release.version()::equals);
     }
 
+    /** The versions of every application that runs. */
+    public static List<String> all(Rows state) {
+        return Deployment.of(state.get(Deployment.key())).releases().stream()
+                .flatMap(running -> of(state, running).stream())
+                .toList();
+    }
+
     /** The versions of a release's application, oldest first. */
     static List<String> of(Rows state, Release release) {
         byte[] row = state.get(keyOf(release));

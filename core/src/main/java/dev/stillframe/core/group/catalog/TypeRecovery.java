@@ -2,6 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.Collections;
@@ -24,6 +25,8 @@ public final class TypeRecovery {
     private final Predicate<Release> isUnloadable;
     private final Set<String> tried = new HashSet<>();
     private final Set<String> recovered = new HashSet<>();
+    /** Whether the release has a method or table that only later jars can vouch for. Null until it has been loaded. */
+    private @Nullable Boolean inDoubt;
 
     /** {@code load} gives null until a release is loaded. */
     public TypeRecovery(Function<Release, @Nullable Placement> load, Predicate<Release> isUnloadable) {
@@ -33,8 +36,16 @@ public final class TypeRecovery {
 
     /** Goes on with the search before a release is deployed, and returns whether it is over. {@code wrote} hears if the state must be kept. */
     public boolean advance(WritableRows state, Release next, long clusterVersion, Runnable wrote) {
+        if (inDoubt == null) {
+            Placement code = load.apply(next);
+            if (code == null) {
+                return isUnloadable.test(next);
+            }
+            inDoubt = hasUnrecordedMethod(state, code) || LeftKeys.lacksNote(state, code.with(Homes.of(state)));
+        }
         Map<String, List<String>> seen = PastServices.of(state, next);
-        List<String> sinceNext = since(state, next);
+        // A jar that a refusal has named is noted for the sake of another.
+        List<String> sought = inDoubt ? since(state, next) : List.of(next.version());
         for (String version : PastReleases.of(state, next).reversed()) {
             var past = new Release(next.application(), version, next.spread());
             List<String> unrecorded = Leftovers.of(state).services().stream()
@@ -46,7 +57,7 @@ public final class TypeRecovery {
                 continue;
             }
             List<Leftovers.Table> unnoted = LeftKeys.unnoted(state);
-            boolean wanted = !unrecorded.isEmpty() || sinceNext.contains(version);
+            boolean wanted = !unrecorded.isEmpty() || sought.contains(version);
             if (!wanted || Jars.find(state, past) == null || isUnloadable.test(past)) {
                 return true;
             }
@@ -69,6 +80,14 @@ public final class TypeRecovery {
             }
         }
         return true;
+    }
+
+    private static boolean hasUnrecordedMethod(Rows state, Placement code) {
+        return code.program().services().stream().anyMatch(service -> {
+            TypeHistory history = PastTypes.of(state, code.release().application(), service.name(), null);
+            return service.methods().stream()
+                    .anyMatch(method -> method.kind() != ServiceMethod.Kind.READ && !history.has(method));
+        });
     }
 
     /**
@@ -138,5 +157,6 @@ public final class TypeRecovery {
     public void restart() {
         tried.clear();
         recovered.clear();
+        inDoubt = null;
     }
 }

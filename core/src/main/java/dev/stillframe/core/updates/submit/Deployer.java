@@ -6,6 +6,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Holdings;
 import dev.stillframe.core.group.catalog.Jars;
@@ -29,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,8 @@ public final class Deployer {
                         + " KiB: try again, make the jar smaller, or give the nodes a larger heap");
     }
 
-    public void deploy(byte[] jar, int spread, ToIntFunction<String> spreadOf, Consumer<Response> done) {
+    /** {@code past} has the versions that this node knows to have run. */
+    public void deploy(byte[] jar, int spread, Catalogs catalogs, List<String> past, Consumer<Response> done) {
         boolean same = spread == Release.SAME_SPREAD;
         if (!same && (spread < 1 || spread > Release.MAX_SPREAD)) {
             done.accept(new Failure(Code.BAD_REQUEST, "the spread must be from 1 to " + Release.MAX_SPREAD));
@@ -76,15 +77,15 @@ public final class Deployer {
             return;
         }
         int version = node.topology().version();
-        node.host().bulkWorker().submit(() -> check(jar, same ? 1 : spread, version), checked -> {
+        node.host().bulkWorker().submit(() -> check(jar, same ? 1 : spread, version, catalogs, past), checked -> {
             node.timers().refresh();
             Release release = checked.release();
             if (release == null) {
                 done.accept(new Failure(Code.BAD_REQUEST, checked.problem()));
                 return;
             }
-            if (same && spreadOf.applyAsInt(release.application()) > 1) {
-                deploy(jar, spreadOf.applyAsInt(release.application()), spreadOf, done);
+            if (same && catalogs.spreadOf(release.application()) > 1) {
+                deploy(jar, catalogs.spreadOf(release.application()), catalogs, past, done);
                 return;
             }
             inEveryGroup((groups, then) -> install(groups, release, jar, then), ending(done));
@@ -270,9 +271,12 @@ public final class Deployer {
                                                 + failures.getFirst().message())));
     }
 
-    private Checked check(byte[] jar, int spread, int version) {
+    private Checked check(byte[] jar, int spread, int version, Catalogs catalogs, List<String> past) {
         try {
-            Program program = node.host().load(jar, spread);
+            String hash = Release.versionOf(jar);
+            Program program = past.contains(hash)
+                    ? catalogs.loadAccepted(jar, spread)
+                    : node.host().load(jar, spread);
             if (version < Version.THIRD && program.declaresOwnersOfRows()) {
                 return new Checked(
                         null,
@@ -283,7 +287,7 @@ public final class Deployer {
                         null,
                         "it uses parts of the JDK, such as MessageDigest, Mac, Normalizer or Currency, which nodes of 0.2.0 cannot load: first run `stillframe upgrade`");
             }
-            return new Checked(new Release(program.name(), Release.versionOf(jar), spread), "");
+            return new Checked(new Release(program.name(), hash, spread), "");
         } catch (InvalidApplication e) {
             return new Checked(null, String.valueOf(e.getMessage()));
         }

@@ -25,7 +25,11 @@ import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Snapshot;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -192,6 +196,36 @@ class UnrecordedTypesTest {
                 .singleElement()
                 .asString()
                 .contains(hashOf(integers));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1", "false, 3"})
+    void aRollbackLoadsLaterJarsOnlyIfOneOfItsMethodsHasNoRecord(boolean onRecord, int jarsLoaded)
+            throws InvalidApplication {
+        Map<Release, Placement> ran = new LinkedHashMap<>();
+        for (String fields : List.of("int id", "int id, int a", "int id, int b")) {
+            byte[] jar = jarOf(fields, "Integer");
+            Placement placement = placementOf(jar);
+            Release release = placement.release();
+            ran.put(release, placement);
+            Jars.store(state, release, jar, false);
+            state.put(Deployment.key(), Deployment.of(null).with(release).toBytes());
+            PastReleases.retireFor(state, release);
+            if (onRecord) {
+                PastTypes.note(state, placement.program(), Version.THIRD);
+            }
+        }
+        Set<Release> loaded = new HashSet<>();
+        var recovery = new TypeRecovery(
+                release -> {
+                    loaded.add(release);
+                    return ran.get(release);
+                },
+                _ -> false);
+
+        assertThat(recovery.advance(state, ran.keySet().iterator().next(), Version.THIRD, () -> {}))
+                .isTrue();
+        assertThat(loaded).hasSize(jarsLoaded);
     }
 
     /** The group has only this jar, and only for the while. */
