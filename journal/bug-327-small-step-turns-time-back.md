@@ -12,11 +12,11 @@ The time stood still at the last block's, though reads since had told more.
 
 ## Fix
 
-It stands still at up to 250 ms past the last block's.
+It first stood still at up to 250 ms past the last block's. Since the second fix of [bug 323](bug-323-stamp-leap-shows-in-now.md), a correction covers every frame after the last block, so no read tells more.
 
 ## Test
 
-`SkewTest`, seen to fail without the fix.
+`CorrectedTimeTest.aSmallStepBackTurnsNoReadBack`, seen to fail with neither fix. It replaces a case of `SkewTest` that asserted the 250 ms.
 
 ## Scripts
 
@@ -24,4 +24,4 @@ It stands still at up to 250 ms past the last block's.
 
 ## Cost
 
-If the time was ahead already, a leap of the stamps can add 250 ms to that for a moment.
+See bug 323.

@@ -26,8 +26,8 @@ monotonic clock, between the two. With every voter heard, that is the median. Wi
 tell which: the time stays where it was, and `status` says so. After a full stop that is the earlier clock, as a late timer does less
 harm than an early one.
 
-A block whose stamp plus skew is over 250 ms from that time writes a new skew, before it runs anything. So a stamp that another group has
-pulled hours ahead shows in no update. A timer also waits for the leader's own time, so the 250 ms never make it early.
+If a stamp plus the skew is over 250 ms from that time, the leader first writes a new skew, in a block stamped just after the last. So a stamp that another group has
+pulled hours ahead shows in no update or read. A timer also waits for the leader's own time, so the 250 ms never make it early.
 
 That was not enough. Between polls the leader's time runs with one monotonic clock, and about 1 seed in 100 fired a timer 30 to 110 ms
 early when that clock gained. Excusing the gain in the checker hid a breach of P10. So a timer that seems due has the clocks read again,

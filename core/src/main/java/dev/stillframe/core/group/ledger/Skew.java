@@ -47,15 +47,15 @@ public record Skew(long micros, long floorMicros) {
         return aheadMicros > 0 && aheadMicros <= LONGEST_STANDSTILL_MICROS ? new Skew(micros, toldMicros) : this;
     }
 
-    /** The skew from a stamp on, given the right time at that stamp. It keeps what reads may have told, but no leap. */
+    /** The skew for all frames after the last block's, given the right time at a later stamp. None of them shows less. */
     public Skew correctedTo(long lastStamp, long stamp, long rightMicros) {
         long errorMicros = stamp + micros - rightMicros;
         if (Math.abs(errorMicros) <= STEP_MICROS) {
             return this;
         }
         long steps = Math.floorDiv(rightMicros - stamp + STEP_MICROS / 2, STEP_MICROS);
-        long toldMicros = Math.min(timeAt(stamp), Math.max(timeAt(lastStamp), rightMicros) + STEP_MICROS);
+        long toldMicros = timeAt(lastStamp);
         boolean standsStill = toldMicros - rightMicros <= LONGEST_STANDSTILL_MICROS;
-        return new Skew(steps * STEP_MICROS, standsStill ? toldMicros : 0);
+        return new Skew(steps * STEP_MICROS, Math.max(rightMicros, standsStill ? toldMicros : 0));
     }
 }

@@ -67,7 +67,8 @@ final class CallJob implements Job {
         this.mayHaveRun = leading.replies().mayHaveRun(ticket);
         long sealed =
                 Math.max(leading.ledger().certified().stamp(), leading.seals().of(node.group()));
-        this.trial = new Trial(leading, ticket.forward().after(), ticket.deadlineAt(), sealed);
+        // The very next stamp may go to a correction of the time, and be too old for other groups to serve.
+        this.trial = new Trial(leading, ticket.forward().after(), ticket.deadlineAt(), sealed + 1);
     }
 
     @Override

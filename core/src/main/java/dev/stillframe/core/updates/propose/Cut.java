@@ -122,7 +122,7 @@ final class Cut {
         if (version >= Version.THIRD && version > run.regime().version()) {
             add(new Item.Enter(new Regime(version, run.regime().epoch())));
         }
-        this.time = BlockTime.correct(previous.stamp(), run, node.time());
+        this.time = BlockTime.correct(previous.stamp(), run, node);
         if (run.hasLeapt()) {
             add(new Item.Grace(longestAttemptMicros(node.limits())));
         }

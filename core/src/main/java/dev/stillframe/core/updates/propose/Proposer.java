@@ -372,7 +372,11 @@ public final class Proposer {
                 && (sealDue || news || (jobCount() > 0 && tick > offeredTick))
                 && canPropose()) {
             early.clear();
-            offer(tip, tick, sealDue);
+            if (BlockTime.needsCorrection(tip, node)) {
+                correctTime(tip);
+            } else {
+                offer(tip, tick, sealDue);
+            }
         } else if (!early.isEmpty() && tip.height() == ledger.certified().height()) {
             startReads(tip);
         }
@@ -387,6 +391,15 @@ public final class Proposer {
         cut.finish();
         conclude(cut, Map.of());
         pipeline.advance();
+    }
+
+    /** This one has it too, so that no frame from after a leap of the stamps is read with the skew from before. */
+    private void correctTime(AppliedBlock tip) {
+        Cut cut = new Cut(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
+        cut.finish();
+        pipeline.add(cut, horizon.isCrowded());
+        pipeline.advance();
+        node.timers().wakeIn(0);
     }
 
     /** The last block is now a frame that the early updates may read at, so the next can hold them already. */
