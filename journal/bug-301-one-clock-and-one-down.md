@@ -13,7 +13,7 @@ Where no majority agreed, the later wall clock vouched for a timer's time. The o
 ## Fix
 
 A timer waits for a majority's clocks here too. Only a clock that has yet to reach a time which was vouched for is passed over, since that one is plainly wrong.
-`cx.now()` loses a tenth while it is ahead of the rest. The first fix gave such a clock an offset, and caused [bugs 315 and 319](bug-315-slow-clock-turns-time-back.md).
+`cx.now()` loses a tenth while it is ahead of the rest. The first fix gave such a clock an offset, and caused bugs [315](bug-315-slow-clock-turns-time-back.md) and [319](bug-319-two-clocks-of-five-fire-timers.md).
 
 ## Test
 

@@ -20,7 +20,7 @@ It allows those three names too.
 
 ## Scripts
 
-It has none.
+`schema-lacks-nan` fails without the fix. It passes with it, and with `CONTROL=1`.
 
 ## Cost
 

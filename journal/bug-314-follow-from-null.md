@@ -20,7 +20,7 @@ Null counts as no position, as in Java.
 
 ## Scripts
 
-It has none.
+`follow-from-null` fails without the fix. It passes with it, and with `CONTROL=1`.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # Bug 315: `cx.now()` stepped back 2 s when one clock was behind and a node died
 
 Found by the tester of the fixes to queues and clocks (a model). The first fix of bug 301 caused it.
-Bug 319, in which two wrong clocks of five still made timers early, had the same cause.
+[Bug 319](bug-319-two-clocks-of-five-fire-timers.md) had the same cause.
 
 ## How it showed
 
@@ -9,7 +9,7 @@ A follower's clock was an hour behind, and the other follower died. Two updates 
 
 ## Cause
 
-A clock that was behind got an offset from the last agreed time, which was two rounds old, and the time was set back to that. A reading that was only old got one too, so right clocks pushed each other ahead.
+A clock that was behind got an offset from the last agreed time, which was two rounds old, and the time was set back to that.
 
 ## Fix
 
@@ -17,11 +17,11 @@ There are no offsets. A clock is judged by the most that it can show now, and on
 
 ## Test
 
-`WallClockTest.norDoesOneThatWasBehindAllAlongTurnTheTimeBack` and `norDoTwoOfFiveMakeOneEarly`, seen to fail with the first fix.
+`WallClockTest.norDoesOneThatWasBehindAllAlongTurnTheTimeBack`, seen to fail with the first fix.
 
 ## Scripts
 
-`slow-clock-turns-time-back` and `two-clocks-of-five-fire-timers` pass, and with `CONTROL=1`.
+`slow-clock-turns-time-back` passes, and with `CONTROL=1`.
 
 ## Cost
 

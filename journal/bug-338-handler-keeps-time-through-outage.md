@@ -16,7 +16,7 @@ A try that was told the last one's time must get further than that one, or the t
 
 ## Test
 
-The script alone shows it. `TimedHandlersTest` shows that a handler which gets on still ends.
+`StalledHandlerTimeTest`, whose three seeds were seen to fail without the fix. `TimedHandlersTest` shows that a handler which gets on still ends.
 
 ## Scripts
 
