@@ -67,6 +67,26 @@ class LostVotesTest {
         assertThat(put(1, "served")).isEqualTo("ok");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void anOddNumberOfVotersThatHaveAllRestartedElectWithoutTheAddedReplicas(int replicas) {
+        start(new Topology(1, replicas));
+        assertThat(put(0, "kept")).isEqualTo("ok");
+        List<Machine> voters = List.copyOf(cluster.machines());
+        Topology next = NextEpoch.resize(cluster.topology(), replicas + 2);
+        cluster.begin(next);
+        voters.forEach(machine -> machine.hear(next));
+        cluster.timeline().runFor(WHILE_MICROS);
+
+        cluster.machine(replicas).kill();
+        voters.forEach(Machine::kill);
+        voters.forEach(Machine::start);
+        cluster.timeline().runFor(WHILE_MICROS);
+
+        assertThat(cluster.leader(0)).isPresent();
+        assertThat(walk(0)).contains("kept");
+    }
+
     @Test
     void aForcedElectionDoesNotReuseATermOfTheLostReplicas() {
         start(new Topology(2, 3));

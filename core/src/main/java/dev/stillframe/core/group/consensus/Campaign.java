@@ -128,7 +128,8 @@ final class Campaign implements Role {
      * The replicas that would have got those can, and an answer brings its sender's epoch.
      */
     private boolean mayBeOutdated() {
-        return IntStream.range(0, member.voting()).anyMatch(voter -> standing(voter) != Standing.JOINED)
+        return member.voting() <= 2
+                && IntStream.range(0, member.voting()).anyMatch(voter -> standing(voter) != Standing.JOINED)
                 && IntStream.range(member.voting(), asked())
                         .anyMatch(other -> other != member.self && ballots[other] == null);
     }
