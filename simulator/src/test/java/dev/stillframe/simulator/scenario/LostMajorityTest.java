@@ -8,6 +8,8 @@ import dev.stillframe.core.across.message.TimerQuery;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Response;
@@ -298,6 +300,37 @@ class LostMajorityTest {
         startAll();
         assertThat(counts()).containsOnly("1");
         assertThat(stage.warnings()).isEmpty();
+    }
+
+    /** The shard's timers go to g0, which must then stand for the drop even if it had not heard of it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anUnfinishedDropGoesAlongWithTheShardsOfALostMerge(boolean targetHeard) {
+        cluster.deploy(largerJar(), 1);
+        cluster.deploy(JAR, 1);
+        forEachKey("counts.add");
+        var spare = new Leftovers(List.of(), List.of(new Leftovers.Service("spare", List.of("spare"), 1, false)));
+        for (int group : targetHeard ? List.of(0, 1) : List.of(1)) {
+            stage.administer(CALLER, group, new Command.Reserve(Reservation.holderOfDrop("spare")));
+            stage.administer(CALLER, group, new Command.Condemn("spare", spare)).body();
+        }
+        stage.runFor(5_000);
+        lose(
+                () -> {
+                    assertThat(drop("spare")).isInstanceOf(Answer.class);
+                    move("counts-1", 1, 0);
+                    reshard(1);
+                },
+                0,
+                1);
+
+        startAll();
+
+        assertThat(counts()).containsOnly("1");
+        var move = new Command.MoveShard("orders", 2);
+        assertThat(stage.administer(CALLER, 0, move).message()).contains("`stillframe drop spare`");
+        assertThat(drop("spare")).isInstanceOf(Answer.class);
+        assertThat(stage.administer(CALLER, 0, move).code()).isEqualTo("ok");
     }
 
     @ParameterizedTest

@@ -132,7 +132,7 @@ public final class Mover {
             return new MoveProgress(MoveProgress.Stage.WAITING, home, 0, 0);
         }
         if (move == null) {
-            move = begin(state, shard, stamp, to);
+            move = begin(state, catalog, shard, stamp, to);
         } else if (move.peer() != to) {
             throw new Refusal(
                     Code.BAD_REQUEST,
@@ -187,7 +187,7 @@ public final class Mover {
         return catalog.shard(name);
     }
 
-    private Move begin(WritableRows state, Shard shard, long stamp, int to) throws Refusal {
+    private Move begin(WritableRows state, Catalog catalog, Shard shard, long stamp, int to) throws Refusal {
         String reason = Retirement.groupsLeaving(state, node.group()).contains(to)
                 ? Topology.groupName(to) + " is being removed"
                 : departures.whyGivenUp(shard.name());
@@ -204,7 +204,8 @@ public final class Mover {
             }
         }
         List<String> halfDropped = Condemned.all(state);
-        if (!halfDropped.isEmpty()) {
+        // A group that is apart only gathers a lost merge, and its target has the same marks by then.
+        if (!halfDropped.isEmpty() && !catalog.isApart()) {
             throw staysHere(
                     shard.name(),
                     "it may have timers that a drop has yet to delete: first finish with `stillframe drop "

@@ -5,6 +5,7 @@ import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
@@ -22,6 +23,7 @@ public sealed interface RejoinNote extends LinkMessage {
     /**
      * All in a group's certified state that may have come of another group's lost entries.
      *
+     * @param halfDropped those of the removed services whose drop it has yet to finish
      * @param pruned on each channel from it, the last message that it can no longer send
      * @param received on each channel to it, the last message that it has handled
      */
@@ -30,6 +32,7 @@ public sealed interface RejoinNote extends LinkMessage {
             int group,
             Deployment deployment,
             List<Leftovers.Service> removed,
+            List<String> halfDropped,
             Map<Channel, Long> pruned,
             Map<Channel, Long> received,
             long ids)
@@ -42,6 +45,7 @@ public sealed interface RejoinNote extends LinkMessage {
                     group,
                     Deployment.of(state.get(Deployment.key())),
                     Leftovers.of(state).services(),
+                    Condemned.all(state),
                     pruned,
                     MergedQueues.received(state),
                     ids);
@@ -64,6 +68,7 @@ public sealed interface RejoinNote extends LinkMessage {
                         in.below(Topology.MOST_GROUPS),
                         Deployment.of(in.bytes()),
                         Leftovers.read(in).services(),
+                        in.list(Decoder::string),
                         readCounts(in),
                         readCounts(in),
                         in.varint());
@@ -82,6 +87,7 @@ public sealed interface RejoinNote extends LinkMessage {
                 out.bool(false).i64(ties.noticedAt()).varint(ties.group());
                 new Leftovers(List.of(), ties.removed())
                         .write(out.bytes(ties.deployment().toBytes()));
+                out.list(ties.halfDropped(), (service, _) -> out.string(service));
                 writeCounts(ties.pruned(), out);
                 writeCounts(ties.received(), out);
                 out.varint(ties.ids());

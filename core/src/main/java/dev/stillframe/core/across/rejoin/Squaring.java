@@ -9,6 +9,7 @@ import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
 import dev.stillframe.core.across.reshard.LostReshardings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Shard;
@@ -146,6 +147,9 @@ final class Squaring {
                 .filter(ties -> ties.isApart()
                         && ties.homes().resharded().equals(own.homes().resharded()))
                 .toList();
+        if (adoptUnfinishedDrop(peers)) {
+            return true;
+        }
         Function<Shard, Ownership> amongPeers =
                 shard -> new Ownership(shard.name(), shard.firstGroup(), own, peers, node.topology());
         Map<Integer, Integer> targets = new HashMap<>();
@@ -164,6 +168,11 @@ final class Squaring {
         for (Shard shard : shards) {
             int target = targets.getOrDefault(shard.index() % heirs, Topology.NO_GROUP);
             if (shard.group() == node.group() && target != node.group()) {
+                if (peers.stream()
+                        .anyMatch(ties ->
+                                ties.group() == target && !ties.halfDropped().containsAll(own.halfDropped()))) {
+                    throw new Obstacle("it waits for " + Topology.groupName(target) + " to hear of an unfinished drop");
+                }
                 try {
                     gathering.begin(edit.state(), catalog, shard.name(), target);
                 } catch (Refusal e) {
@@ -176,6 +185,22 @@ final class Squaring {
         }
         if (awaited) {
             throw new Obstacle(GATHERING);
+        }
+        return false;
+    }
+
+    /** No service can be dropped while a group is apart, so the mark must reach whichever group gets the timers. */
+    private boolean adoptUnfinishedDrop(List<Ties> peers) {
+        for (Ties ties : peers) {
+            for (Leftovers.Service service : ties.removed()) {
+                if (ties.halfDropped().contains(service.name())
+                        && !own.halfDropped().contains(service.name())
+                        && catalog.service(service.name()) == null) {
+                    Leftovers.of(edit.state()).knowing(List.of(service)).store(edit.state());
+                    Condemned.add(edit.state(), service.name());
+                    return true;
+                }
+            }
         }
         return false;
     }
