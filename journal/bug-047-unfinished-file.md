@@ -41,6 +41,6 @@ a file names no earlier epoch, so a node now takes it to be the file's without t
 `HeldBackEpochTest.norDoesAStartBesideTheFileOfTheLastReleaseWhichNamesNoEarlierEpoch` was seen to fail before. The script passes, also with
 `CONTROL=1`.
 
-An empty disk still takes the epoch of 0.2.0's other unfinished commands, and of an unfinished `upgrade`. Each checks its conditions before
+An empty disk still takes the epoch of 0.2.0's other unfinished commands. Each checks its conditions before
 it writes the file, and then announces at once, so such a start only does what the command does. `empty-disk-takes-unfinished-epoch` tries it with
-0.2.0's `replicas 2` and with `upgrade`: every update was kept, the group went on, and both commands could be finished. But a resumed `upgrade` checks its conditions again, and a start does not: that is open bug 347.
+0.2.0's `replicas 2` and with `upgrade`: every update was kept, the group went on, and both commands could be finished. But a resumed `upgrade` checks its conditions again, so a start no longer takes its epoch ([bug 347](bug-347-restart-finishes-abandoned-upgrade.md)).

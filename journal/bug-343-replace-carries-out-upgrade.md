@@ -14,11 +14,12 @@ the third on version 3. The group had no leader.
 ## Fix
 
 While `upgrade` is unfinished, `replace` refuses before it changes anything if a node answers with the older release. It cannot wait for
-`upgrade`, which needs the lost node, nor for other nodes that are down, since those may be lost too. They must start on the new release.
+`upgrade`, which needs the lost node, nor learn the release of other nodes that are down. So unless a node has begun the new version, it
+announces the roster of the old one (`Changes.begunFrom`), and leaves the rest to `upgrade`.
 
 ## Test
 
-`ReplacementTest` has the check. The script was seen to fail without it.
+`ReplacementTest` has the check. `InterruptedUpgradeTest.norDoesAReplacement` and the script were seen to fail without the fix.
 
 ## Scripts
 

@@ -2,6 +2,7 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,8 +73,17 @@ public record Changes(
         }
     }
 
-    /** {@link #from}, or for a {@code group add} of release 0.2.0, which noted none, the file's topology without its new groups. */
+    /** {@link #from}, or what the file's topology came of, for the commands that note none: {@code upgrade}, and 0.2.0's {@code group add}. */
     public @Nullable Topology begunFrom(Topology now) {
+        if (unfinished.equals(Growth.UPGRADE) && now.epoch() > 0 && Version.runsUnder(now.version() - 1)) {
+            return new Topology(
+                    now.epoch() - 1,
+                    now.version() - 1,
+                    now.foundingGroups(),
+                    now.replicas(),
+                    now.voting(),
+                    now.seats());
+        }
         int before = now.nodes() - moving.size();
         if (from != null
                 || !unfinished.equals(Growth.ADD_GROUPS)

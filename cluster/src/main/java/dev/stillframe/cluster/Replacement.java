@@ -96,7 +96,7 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
 
     /** The file's epoch, unless its command has yet to tell the nodes. Only that command knows when it may begin. */
     private static Topology running(ClusterConfig config, List<NodeStatus> nodes, Member old) {
-        Topology from = config.changes().from();
+        Topology from = config.changes().begunFrom(config.topology());
         if (from == null || !from.hasNode(old.node())) {
             return config.topology();
         }
@@ -121,7 +121,7 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
         }
     }
 
-    /** The roster that it announces has the file's version. Since `upgrade` wrote that, a node may have gone back. */
+    /** The file that it leaves for every host has the new version. Since `upgrade` wrote that, a node may have gone back. */
     static void requireReleasesFit(ClusterConfig config, List<NodeStatus> nodes) {
         List<String> behind = nodes.stream()
                 .filter(node -> !node.isDown()
@@ -129,9 +129,8 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
                 .map(node -> node.member().id())
                 .toList();
         if (config.changes().unfinished().equals(Growth.UPGRADE) && !behind.isEmpty()) {
-            throw new ClusterException(
-                    "`stillframe upgrade` has not finished, and this would carry it out. First restart"
-                            + " these nodes on the new release: " + Watch.some(behind));
+            throw new ClusterException("`stillframe upgrade` has not finished. First restart"
+                    + " these nodes on the new release: " + Watch.some(behind));
         }
     }
 
