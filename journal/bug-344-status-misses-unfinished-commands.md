@@ -20,7 +20,8 @@ would never end where folders take longer to copy than it waits. The manual now 
 
 ## Test
 
-`UnfinishedRotationsTest` and `HalfReshardingsTest` have the advice. Both scripts were seen to fail without it.
+`UnfinishedRotationsTest` and `HalfReshardingsTest` have the advice. Both scripts were seen to fail without it, and so were
+`RotationTest.statusNamesARotationUntilItIsFinished` and `ReshardedServiceTest.statusNamesOneThatStoppedBetweenItsSplitAndItsMerge`.
 
 ## Scripts
 

@@ -94,6 +94,22 @@ class ReshardedServiceTest {
     }
 
     @Test
+    void statusNamesOneThatStoppedBetweenItsSplitAndItsMerge() throws IOException {
+        Path jar = Files.write(dir.resolve("club.jar"), TestJars.compile(SOURCE));
+        try (TestCluster cluster = TestCluster.start(TestCluster.plan(1, 1), dir.resolve("cluster"))) {
+            Path folder = cluster.folder().path();
+            cluster.admin().deploy(jar, 1);
+            reshard(cluster, "points", 6).output();
+            Files.writeString(folder.resolve(".reshard-points"), "6 3");
+            assertThat(Cli.run("status", "--cluster", folder).output())
+                    .contains("`stillframe reshard points 3` has not finished");
+
+            reshard(cluster, "points", 3).output();
+            assertThat(Cli.run("status", "--cluster", folder).output()).doesNotContain("has not finished");
+        }
+    }
+
+    @Test
     void aBulkLoadStoresEachRowOnceWhileTheServiceIsSplitAndMerged() throws IOException {
         Path jar = Files.write(dir.resolve("club.jar"), TestJars.compile(SOURCE));
         try (TestCluster cluster = TestCluster.start(TestCluster.plan(2, 1), dir.resolve("cluster"));

@@ -44,6 +44,16 @@ class RotationTest {
     }
 
     @Test
+    void statusNamesARotationUntilItIsFinished() {
+        cli("key", "add", "late").output();
+        cli("rotate", "key", "late").output();
+        assertThat(cli("status").output()).contains("`stillframe rotate key late` has not finished");
+
+        cli("rotate", "key", "late", "--finish").output();
+        assertThat(cli("status").output()).doesNotContain("rotate key late");
+    }
+
+    @Test
     void aRetryUnderTheNewClientKeyIsRecognised() {
         String old = cli("key", "add", "app").output().strip();
         String young = cli("rotate", "key", "app").output().strip();
