@@ -70,11 +70,18 @@ public record ClusterFolder(Path path, ClusterConfig config) {
     /** Refuses a copy from before a step of a rotation that any of these nodes has taken. */
     void requireLatestKeys(List<NodeStatus> nodes) {
         long step = anyNode().rotationStep();
-        boolean otherAuthority =
-                nodes.stream().allMatch(NodeStatus::isDown) && nodes.stream().anyMatch(NodeStatus::isUntrusted);
+        List<String> untrusted = nodes.stream()
+                .filter(NodeStatus::isUntrusted)
+                .map(node -> node.member().id())
+                .toList();
+        boolean otherAuthority = nodes.stream().allMatch(NodeStatus::isDown) && !untrusted.isEmpty();
         if (otherAuthority || nodes.stream().anyMatch(node -> node.rotationStep() > step)) {
             throw new ClusterException("the keys in " + anyNode().path() + " are out of date, since they have been"
-                    + " rotated. Use the copy of the cluster's folder in which `stillframe rotate` last ran");
+                    + " rotated. Use the copy of the cluster's folder in which `stillframe rotate` last ran"
+                    + (otherAuthority
+                            ? ". If this is that copy, stop these machines, which have old keys: "
+                                    + Watch.some(untrusted)
+                            : ""));
         }
     }
 
