@@ -33,7 +33,7 @@ At `82b76288` all 149 scripted ones were caught. At `6f8bdd46` seeds from 1 caug
 | A replica with no vote counts toward a majority | 3,348 | `COPY_IS_EXACT` |
 
 A seed that fails is no proof that the edit was caught. Seed 1090 failed without any edit, which was [bug 361](bug-361-resizing-group-cannot-elect.md).
-Seed 1252 failed under one only because the notes' operator never deployed again when `drop` told it to. It does so now, unless its
+Seed 1252 failed under one only because the notes' operator never deployed again when `drop` told it to. It does so now, if a deployment's outcome is unknown, and unless its
 only faults are moves and deployments, so that [bug 360](bug-360-refused-deployment-halves-another.md) would still show.
 
 ## What it found
@@ -287,7 +287,7 @@ P11 asks. The checker excuses such a refusal only on a slowed node, and was left
 
 A group whose replicas heard each other only in part once owed nothing. Now it owes its service if its faulty links are wholly cut, in one or
 both directions, and a majority in working order all hear each other. The calls must succeed at each replica that is linked with the
-leader and with a majority that follows it, since the others are a cut-off minority. A first version asked it of all that hear the leader.
+leader, since the others are a cut-off minority. Proofs must, if it is also linked with a majority that follows the leader. A first version asked those of all.
 Two of 400 such clusters failed that, and only by proofs, whose signatures a node gathers over its own links. A leader with no majority excuses nobody. `PartialPartitions` works that out in every run,
 and a quarter of the seeds add a second cluster for it, so that no seed's first story changed.
 

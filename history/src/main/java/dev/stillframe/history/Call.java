@@ -19,7 +19,24 @@ public record Call(
         @Nullable String idempotencyKey,
         @Nullable String token,
         String consistency,
-        long deadlineMicros) {
+        long deadlineMicros,
+        boolean proof) {
+
+    /** One that asks for no proof. */
+    public Call(
+            String node,
+            String cell,
+            Argument argument,
+            @Nullable String idempotencyKey,
+            @Nullable String token,
+            String consistency,
+            long deadlineMicros) {
+        this(node, cell, argument, idempotencyKey, token, consistency, deadlineMicros, false);
+    }
+
+    public Call withProof(boolean wanted) {
+        return new Call(node, cell, argument, idempotencyKey, token, consistency, deadlineMicros, wanted);
+    }
 
     /** Whether it must see every update that was acknowledged before it was sent. */
     public boolean isFresh() {

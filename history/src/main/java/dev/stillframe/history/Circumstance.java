@@ -8,9 +8,13 @@ public sealed interface Circumstance {
 
     /**
      * Some groups had kept their majorities for long enough to have settled, and could hear each other. A call that went
-     * to one of these nodes and stayed inside these groups had to succeed.
+     * to one of these nodes and stayed inside these groups had to succeed. If it asked for a proof, that holds only with {@code proofs}.
      */
-    record Calm(Set<String> groups, Set<String> nodes, Span span) implements Circumstance {}
+    record Calm(Set<String> groups, Set<String> nodes, Span span, boolean proofs) implements Circumstance {
+        public Calm(Set<String> groups, Set<String> nodes, Span span) {
+            this(groups, nodes, span, true);
+        }
+    }
 
     /** A node, or its link to the client, was frozen, so it could not keep a deadline. */
     record Freeze(String node, Span span) implements Circumstance {}

@@ -89,6 +89,7 @@ final class FailureRules {
         Call call = operation.call();
         return calm.span().contains(operation.span())
                 && calm.nodes().contains(call.node())
+                && (calm.proofs() || !call.proof())
                 && call.deadlineMicros() >= FAIR_DEADLINE_MICROS
                 && Stream.concat(Stream.of(call.cell()), call.argument().reach())
                         .filter(cell -> !cell.equals(Step.NOWHERE))

@@ -38,7 +38,6 @@ final class FollowRun {
                 .limit(FOLLOWERS)
                 .toList();
         var operator = new NotesOperator(cluster, truth, coverage, dice.split());
-        operator.expect(plan.faults());
         cluster.machines().forEach(Machine::start);
         cluster.awaitReady();
         cluster.deploy(ProbeJars.FIRST, 1);
@@ -48,6 +47,7 @@ final class FollowRun {
 
         Health health = new Health(cluster);
         Nemesis nemesis = new Nemesis(cluster, plan, health, new Coverage(), dice.split());
+        operator.expect(nemesis);
         followers.forEach(TableFollower::start);
         nemesis.start();
         cluster.timeline().runFor(plan.stormMicros());

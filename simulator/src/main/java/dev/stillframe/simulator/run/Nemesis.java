@@ -1,5 +1,7 @@
 package dev.stillframe.simulator.run;
 
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.history.Span;
@@ -28,6 +30,7 @@ final class Nemesis implements Observer {
     private Consumer<Machine> onWake = _ -> {};
     private boolean outageOnAck;
     private boolean stopped;
+    private int deploymentsInDoubt;
 
     Nemesis(SimulatedCluster cluster, Plan plan, Health health, Coverage coverage, Dice dice) {
         this.cluster = cluster;
@@ -183,13 +186,23 @@ final class Nemesis implements Observer {
             case READER_CHANGE -> operator.changeReaders();
             case GROUP_CHANGE -> operator.changeGroups();
             case RESIZING -> operator.resize();
-            case REDEPLOY ->
-                cluster.submitDeployment(
-                        victim.node(),
-                        dice.chance(0.5) ? ProbeJars.FIRST : ProbeJars.SECOND,
-                        1,
-                        response -> cluster.trace().note(() -> "deployment ends with " + response));
+            case REDEPLOY -> redeploy(victim);
         }
+    }
+
+    private void redeploy(Machine by) {
+        deploymentsInDoubt++;
+        cluster.submitDeployment(by.node(), dice.chance(0.5) ? ProbeJars.FIRST : ProbeJars.SECOND, 1, response -> {
+            cluster.trace().note(() -> "deployment ends with " + response);
+            if (!(response instanceof Failure failure) || failure.code() != Code.OUTCOME_UNKNOWN) {
+                deploymentsInDoubt--;
+            }
+        });
+    }
+
+    /** Whether a fault may have cut one of its deployments short. Moves and other deployments must not. */
+    boolean mayHaveHalvedADeployment() {
+        return deploymentsInDoubt > 0 && !List.of(Fault.MOVE, Fault.REDEPLOY).containsAll(plan.faults());
     }
 
     /** Only the group that has a cell acts on the command, so each is told. */

@@ -10,6 +10,7 @@ import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.history.Json;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Edits the notes, writes heavily beside them, moves and reshards them, and deploys, rolls back and drops their table. */
 final class NotesOperator {
@@ -20,7 +21,7 @@ final class NotesOperator {
     private final NotesTruth truth;
     private final Coverage coverage;
     private final Dice dice;
-    private boolean interrupted;
+    private BooleanSupplier interrupted = () -> false;
     private int version;
     private boolean deploying;
     private boolean stopped;
@@ -32,9 +33,9 @@ final class NotesOperator {
         this.dice = dice;
     }
 
-    /** Unless one of these can cut a deployment short, groups that differ are a bug, and are left to show. */
-    void expect(List<Fault> faults) {
-        interrupted = !List.of(Fault.MOVE, Fault.REDEPLOY).containsAll(faults);
+    /** Unless it may have cut a deployment short, groups that differ are a bug, and are left to show. */
+    void expect(Nemesis nemesis) {
+        interrupted = nemesis::mayHaveHalvedADeployment;
     }
 
     void start() {
@@ -96,7 +97,7 @@ final class NotesOperator {
     private void drop() {
         truth.dropping();
         cluster.submitDrop(lastingNode(), "notes.notes", response -> {
-            if (interrupted
+            if (interrupted.getAsBoolean()
                     && response instanceof Failure failure
                     && failure.message().endsWith("deploy again first")) {
                 // The last deployment of the notes succeeded, so only those of the probe can be half done.

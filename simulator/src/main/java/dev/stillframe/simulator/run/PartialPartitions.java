@@ -13,13 +13,13 @@ import java.util.function.Predicate;
 /**
  * Works out what a group owes while some links between its own replicas are cut. It keeps its majority if one is in
  * working order and hears each other. Any replica that a majority hears may then lead. One that lacks a link with the
- * leader, or with a majority that the leader reaches, is a cut-off minority. All the others must serve.
+ * leader is a cut-off minority. All the others must serve, with proofs if they have links to a majority that the leader reaches.
  */
 final class PartialPartitions {
     private record Cut(int from, int to) {}
 
     /** A replica owes its group's service. It is given time anew whenever the group's faults change. */
-    private record Duty(Machine replica, List<Machine> awake, List<Machine> sound, List<Cut> cuts) {}
+    private record Duty(Machine replica, boolean proofs, List<Machine> awake, List<Machine> sound, List<Cut> cuts) {}
 
     private final SimulatedCluster cluster;
     private final Network network;
@@ -50,7 +50,8 @@ final class PartialPartitions {
                 (duty, span) -> all.add(new Circumstance.Calm(
                         Set.of(Topology.groupName(duty.replica().group())),
                         Set.of(duty.replica().name()),
-                        span)));
+                        span,
+                        duty.proofs())));
         return all;
     }
 
@@ -81,8 +82,7 @@ final class PartialPartitions {
                 .filter(replica -> linkedTo(replica, leaders).equals(leaders))
                 .toList();
         return led.stream()
-                .filter(replica -> isMajority.test(linkedTo(replica, led)))
-                .map(replica -> new Duty(replica, awake, sound, cuts))
+                .map(replica -> new Duty(replica, isMajority.test(linkedTo(replica, led)), awake, sound, cuts))
                 .toList();
     }
 

@@ -43,13 +43,13 @@ final class Recorder {
         send(machine, call.apply(machine.name()), done);
     }
 
-    void send(Machine machine, Call call, Consumer<Operation> done) {
+    void send(Machine machine, Call plain, Consumer<Operation> done) {
         int id = calls++;
         long sentMicros = cluster.timeline().nowMicros();
+        Call call = plain.withProof(!plain.argument().updates() && (id + 1) % provenEvery == 0);
         unanswered.put(id, call);
-        boolean proof = !call.argument().updates() && (id + 1) % provenEvery == 0;
-        cluster.trace().note(() -> "call " + id + " is " + call + (proof ? ", with a proof" : ""));
-        cluster.submit(machine.node(), request(call, proof), response -> {
+        cluster.trace().note(() -> "call " + id + " is " + call);
+        cluster.submit(machine.node(), request(call), response -> {
             Operation operation =
                     new Operation(call, new Span(sentMicros, cluster.timeline().nowMicros()), reply(response));
             cluster.trace().note(() -> "call " + id + " gets " + operation.reply());
@@ -67,7 +67,7 @@ final class Recorder {
         return List.copyOf(unanswered.values());
     }
 
-    private static Request request(Call call, boolean proof) {
+    private static Request request(Call call) {
         return new Request(
                 call.argument().updates(),
                 call.cell(),
@@ -77,7 +77,7 @@ final class Recorder {
                 (int) (call.deadlineMicros() / 1000),
                 Consistency.valueOf(call.consistency().toUpperCase(Locale.ROOT)),
                 call.idempotencyKey(),
-                proof,
+                call.proof(),
                 false,
                 Request.ANONYMOUS,
                 false);

@@ -32,8 +32,14 @@ class PartialPartitionsTest {
 
     /** It could not gather the signatures of a proof. */
     @Test
-    void oneThatHearsOnlyTheLeaderDoesNot() {
+    void oneThatHearsOnlyTheLeaderOwesNoProof() {
         assertThat(owingUnder(LinkFault.cut(Set.of(4), Set.of(1, 2, 3)))).containsExactlyInAnyOrder(0, 1, 2, 3);
+    }
+
+    @Test
+    void butItOwesOtherAnswers() {
+        assertThat(owingUnder(false, LinkFault.cut(Set.of(4), Set.of(1, 2, 3))))
+                .containsExactlyInAnyOrder(0, 1, 2, 3, 4);
     }
 
     @Test
@@ -49,6 +55,10 @@ class PartialPartitionsTest {
     }
 
     private List<Integer> owingUnder(LinkFault... faults) {
+        return owingUnder(true, faults);
+    }
+
+    private List<Integer> owingUnder(boolean proofs, LinkFault... faults) {
         var health = new Health(cluster);
         List.of(faults).forEach(cluster.network()::add);
         health.reassess();
@@ -57,6 +67,7 @@ class PartialPartitionsTest {
         return cluster.machines().stream()
                 .filter(machine -> health.circumstances().stream()
                         .anyMatch(each -> each instanceof Circumstance.Calm calm
+                                && (calm.proofs() || !proofs)
                                 && calm.span().toMicros() == now
                                 && calm.nodes().contains(machine.name())))
                 .map(Machine::node)
