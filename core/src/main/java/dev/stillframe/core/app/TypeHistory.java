@@ -9,8 +9,12 @@ import dev.stillframe.core.codec.TypeShape;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,18 +34,33 @@ public final class TypeHistory {
                             key.component(), key.codec().layout(), key.codec().constants());
         }
 
-        boolean picksAs(ShardKey old) {
+        boolean hasPartsOf(ShardKey old) {
             return component.equals(old.component)
                     && layout.equals(old.layout)
-                    && constants.size() == old.constants.size()
+                    && constants.size() == old.constants.size();
+        }
+
+        boolean picksAs(ShardKey old) {
+            return hasPartsOf(old)
                     && IntStream.range(0, constants.size())
                             .allMatch(i -> Collections.indexOfSubList(constants.get(i), old.constants.get(i)) == 0
                                     || Collections.indexOfSubList(old.constants.get(i), constants.get(i)) == 0);
+        }
+
+        /** Each constant as its enum's number in the key, its name and its place. */
+        Stream<String> places() {
+            return IntStream.range(0, constants.size())
+                    .boxed()
+                    .flatMap(each -> IntStream.range(0, constants.get(each).size())
+                            .mapToObj(place -> each + "." + constants.get(each).get(place) + "=" + place));
         }
     }
 
     /** A method's recipe is stored among the shard keys, under its name and this ending, in the place of the constants. */
     private static final String RECIPE = " recipe";
+
+    /** So are its {@link #places}. */
+    private static final String PLACES = " places";
 
     private final String application;
 
@@ -50,6 +69,9 @@ public final class TypeHistory {
 
     /** For each method of a sharded service, the newest. */
     private final SortedMap<String, ShardKey> keys = new TreeMap<>();
+
+    /** For each of those, where the constants of its key's enums have been in any version. A place picks the shard. */
+    private final SortedMap<String, SortedSet<String>> places = new TreeMap<>();
 
     /** For each of those that has a shard key, the newest, with the enum constants that a rollback has taken from it. */
     private final SortedMap<String, KeyRecipe> recipes = new TreeMap<>();
@@ -71,8 +93,10 @@ public final class TypeHistory {
             var key = new ShardKey(in.string(), in.string(), in.list(_ -> in.list(Decoder::string)));
             if (name.endsWith(RECIPE)) {
                 history.recipes.put(name.replace(RECIPE, ""), KeyRecipe.of(key.constants()));
+            } else if (name.endsWith(PLACES)) {
+                history.addPlaces(name.replace(PLACES, ""), key.constants().getFirst().stream());
             } else {
-                history.keys.put(name, key);
+                history.addKey(name, key);
             }
         }
         return history;
@@ -85,6 +109,7 @@ public final class TypeHistory {
                         (slot, _) -> out.string(slot.getKey()).list(slot.getValue(), TypeShape::write));
         SortedMap<String, ShardKey> stored = new TreeMap<>(keys);
         recipes.forEach((method, recipe) -> stored.put(method + RECIPE, new ShardKey("", "", recipe.toLists())));
+        places.forEach((method, all) -> stored.put(method + PLACES, new ShardKey("", "", List.of(List.copyOf(all)))));
         return out.list(
                 stored.entrySet(),
                 (method, _) -> out.string(method.getKey())
@@ -110,7 +135,7 @@ public final class TypeHistory {
                 add(outcomeOf(method), method.reply());
             }
             if (service.isSharded()) {
-                keys.put(method.name(), ShardKey.of(method));
+                addKey(method.name(), ShardKey.of(method));
             }
             ServiceMethod.Key key = method.key();
             if (service.isSharded() && key != null) {
@@ -122,7 +147,8 @@ public final class TypeHistory {
     /** Makes another history's versions the newest. */
     public void add(TypeHistory later) {
         later.shapes.forEach((slot, newest) -> add(slot, newest.stream()));
-        keys.putAll(later.keys);
+        later.keys.forEach(this::addKey);
+        later.places.forEach((method, all) -> addPlaces(method, all.stream()));
         later.recipes.forEach(this::addRecipe);
     }
 
@@ -148,6 +174,7 @@ public final class TypeHistory {
     /** For when no row is left that they have placed. */
     public void forgetShardKeys() {
         keys.clear();
+        places.clear();
         recipes.clear();
     }
 
@@ -156,7 +183,7 @@ public final class TypeHistory {
         List<ServiceMethod> changed = new ArrayList<>();
         for (ServiceMethod method : service.methods()) {
             ShardKey old = keys.get(method.name());
-            if (old != null && !ShardKey.of(method).picksAs(old)) {
+            if (old != null && !picksAsBefore(method, old)) {
                 changed.add(method);
             }
         }
@@ -170,11 +197,36 @@ public final class TypeHistory {
         if (old == null || old.layout().isEmpty() || key == null) {
             return null;
         }
-        if (!ShardKey.of(method).picksAs(old)) {
+        if (!picksAsBefore(method, old)) {
             return Upgrade.OTHER_KEY;
         }
         KeyRecipe recipe = recipes.get(method.name());
         return recipe == null || recipe.agreesWith(key.recipe()) ? null : Upgrade.OTHER_RECIPE;
+    }
+
+    private boolean picksAsBefore(ServiceMethod method, ShardKey old) {
+        ShardKey key = ShardKey.of(method);
+        SortedSet<String> known = places.getOrDefault(method.name(), Collections.emptySortedSet());
+        Set<String> names = known.stream().map(TypeHistory::nameIn).collect(Collectors.toSet());
+        return key.picksAs(old)
+                && key.places().allMatch(place -> known.contains(place) || !names.contains(nameIn(place)));
+    }
+
+    private static String nameIn(String place) {
+        return place.substring(0, place.indexOf('='));
+    }
+
+    private void addKey(String method, ShardKey newest) {
+        ShardKey old = keys.put(method, newest);
+        if (old != null && !newest.hasPartsOf(old)) {
+            places.remove(method);
+        }
+        addPlaces(method, newest.places());
+    }
+
+    private void addPlaces(String method, Stream<String> more) {
+        more.forEach(
+                place -> places.computeIfAbsent(method, _ -> new TreeSet<>()).add(place));
     }
 
     private void addRecipe(String method, KeyRecipe newest) {

@@ -24,8 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class HiddenValues {
     private record Value(Class<?> record, int tag, ByteBuffer bytes) {}
 
-    /** @param place where in its row the value's record is */
-    private record Located(Value value, int place) {}
+    /** @param place where in its row the value's record is, and {@code region} the same with no list's indexes */
+    private record Located(Value value, int place, int region) {
+        Located anywhereInItsLists() {
+            return new Located(value, region, region);
+        }
+    }
 
     /** From a place to one inside it, by a field's tag, a map's key or a list's index. */
     private record Step(int from, Object by) {}
@@ -75,7 +79,7 @@ public final class HiddenValues {
 
     private final Set<Reading> read = new HashSet<>();
 
-    /** As {@link #displaced}, with their rows and places, since equal values elsewhere may have stayed. */
+    /** Those that have left their place and its list, with their rows, since equal values elsewhere may have stayed. */
     private final Set<InRow> moved = new HashSet<>();
 
     /** As {@link #justMade}, for the records that have taken another's place. */
@@ -129,10 +133,16 @@ public final class HiddenValues {
     /** Notes what has become of a row, which is null if it stays deleted. */
     public void replace(Codec codec, byte @Nullable [] before, byte @Nullable [] after) {
         Map<Located, Integer> stayed = new HashMap<>();
-        locate(codec, after, found -> stayed.merge(found, 1, Integer::sum));
+        Set<Located> near = new HashSet<>();
+        locate(codec, after, found -> {
+            stayed.merge(found, 1, Integer::sum);
+            near.add(found.anywhereInItsLists());
+        });
         locate(codec, before, found -> {
             if (stayed.merge(found, -1, Integer::sum) < 0) {
                 displaced.add(found.value());
+            }
+            if (!near.contains(found.anywhereInItsLists())) {
                 moved.add(new InRow(writtenRow, found));
             }
         });
@@ -191,8 +201,11 @@ public final class HiddenValues {
         if (stored.record != null) {
             records.computeIfAbsent(place, _ -> new ArrayList<>()).add(stored);
         }
-        boolean named = stored.record != null || stored.isMap;
-        partsOf(stored).forEach((by, part) -> gather(part, named ? inside(place, by) : place, records));
+        partsOf(stored).forEach((by, part) -> gather(part, regionIn(stored, place, by), records));
+    }
+
+    private int regionIn(StoredValue holder, int region, Object by) {
+        return holder.record != null || holder.isMap ? inside(region, by) : region;
     }
 
     /** @param placed whether it has taken the unknown fields of the record whose place it has */
@@ -272,13 +285,13 @@ public final class HiddenValues {
     private void locate(Codec codec, byte @Nullable [] bytes, Consumer<Located> action) {
         StoredValue whole = bytes == null ? null : UnknownFields.withUnknown(codec, bytes);
         if (whole != null) {
-            locate(whole, 0, action);
+            locate(whole, 0, 0, action);
         }
     }
 
-    private void locate(StoredValue stored, int place, Consumer<Located> action) {
-        valuesOf(stored).forEach(value -> action.accept(new Located(value, place)));
-        partsOf(stored).forEach((by, part) -> locate(part, inside(place, by), action));
+    private void locate(StoredValue stored, int place, int region, Consumer<Located> action) {
+        valuesOf(stored).forEach(value -> action.accept(new Located(value, place, region)));
+        partsOf(stored).forEach((by, part) -> locate(part, inside(place, by), regionIn(stored, region, by), action));
     }
 
     private static Map<?, StoredValue> partsOf(StoredValue stored) {

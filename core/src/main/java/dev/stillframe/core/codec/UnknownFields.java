@@ -5,11 +5,16 @@ import dev.stillframe.core.base.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * has succeeded a record which was read is then sent as it was stored.
  */
 public final class UnknownFields {
-    private record Read(Codec codec, Object value, byte[] bytes, boolean row) {}
+    /** @param whole whether a field that it lacks may have been 0, and not just unknown to its writer */
+    private record Read(Codec codec, Object value, byte[] bytes, boolean whole) {}
+
+    /** What a record looks like to the running version. */
+    private record Look(@Nullable RecordCodec record, ByteBuffer bytes) {}
 
     /** A part of a value, and its bytes. */
     private record Held(Codec codec, Object value, StoredValue stored) {}
@@ -34,20 +43,23 @@ public final class UnknownFields {
     private int scanned;
     private int indexed;
     private boolean met;
+    private boolean allMade;
 
     /** Whether a type has anywhere for them to be. */
     public static boolean canBeIn(Codec codec) {
         return StoredValue.mayHoldRecords(codec);
     }
 
-    /** Notes a row that the run has read. */
-    public void noteRow(Codec codec, @Nullable Object value, byte[] bytes) {
-        note(codec, value, bytes, true);
+    /** Notes what the run has read or was sent. Unless it is whole or has unknown fields, its records count as made anew. */
+    public void note(Codec codec, @Nullable Object value, byte[] bytes, boolean whole) {
+        if (value != null && canBeIn(codec)) {
+            reads.add(new Read(codec, value, bytes, whole));
+        }
     }
 
-    /** Notes what the run was sent. Its sender may not have known a field, so lacking one says nothing. */
-    public void noteMessage(Codec codec, @Nullable Object value, byte[] bytes) {
-        note(codec, value, bytes, false);
+    /** Whether every record in the last value that was restored with an account was made anew, and took over no row's fields. */
+    public boolean wereAllMade() {
+        return allMade;
     }
 
     /**
@@ -63,6 +75,7 @@ public final class UnknownFields {
             byte[] bytes,
             byte @Nullable [] replaced,
             @Nullable HiddenValues account) {
+        allMade = true;
         for (; !met && scanned < reads.size(); scanned++) {
             met = holdsUnknown(reads.get(scanned).codec(), reads.get(scanned).bytes());
         }
@@ -82,12 +95,6 @@ public final class UnknownFields {
     private void indexReads() {
         for (; indexed < reads.size(); indexed++) {
             index(reads.get(indexed));
-        }
-    }
-
-    private void note(Codec codec, @Nullable Object value, byte[] bytes, boolean row) {
-        if (value != null && canBeIn(codec)) {
-            reads.add(new Read(codec, value, bytes, row));
         }
     }
 
@@ -114,17 +121,46 @@ public final class UnknownFields {
     }
 
     private void index(Read read) {
-        if (!read.row() && !holdsUnknown(read.codec(), read.bytes())) {
+        if (!read.whole() && !holdsUnknown(read.codec(), read.bytes())) {
             return;
         }
         var held = new Held(read.codec(), read.value(), StoredValue.of(read.codec(), read.bytes()));
         byte[] again = read.codec().toBytes(read.value());
         if (Arrays.equals(again, held.stored().toBytes(false))) {
             index(held);
-        } else if (held.stored().record != null) {
-            // A constructor has changed something, so the parts may no longer lie where their bytes do.
+            return;
+        }
+        indexByLooks(new Held(read.codec(), read.value(), StoredValue.of(read.codec(), again)), held.stored());
+        if (held.stored().record != null) {
             origins.put(read.value(), held.stored());
         }
+    }
+
+    /** Reading has changed something, so the records may no longer lie where their bytes do. Those that look alike keep their order. */
+    private void indexByLooks(Held now, StoredValue stored) {
+        Map<Look, List<Object>> records = new HashMap<>();
+        gather(now, Collections.newSetFromMap(new IdentityHashMap<>()), records);
+        stored.records()
+                .collect(Collectors.groupingBy(
+                        old -> new Look(old.record, ByteBuffer.wrap(old.rewritten())),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .forEach((look, olds) -> {
+                    List<Object> alike = records.getOrDefault(look, List.of());
+                    for (int i = 0; alike.size() == olds.size() && i < olds.size(); i++) {
+                        origins.put(alike.get(i), olds.get(i));
+                    }
+                });
+    }
+
+    private static void gather(Held held, Set<Object> seen, Map<Look, List<Object>> records) {
+        StoredValue stored = held.stored();
+        if (stored.record != null && seen.add(held.value())) {
+            records.computeIfAbsent(
+                            new Look(stored.record, ByteBuffer.wrap(stored.toBytes(false))), _ -> new ArrayList<>())
+                    .add(held.value());
+        }
+        new TreeMap<>(partsOf(held)).values().forEach(part -> gather(part, seen, records));
     }
 
     private void index(Held held) {
@@ -149,6 +185,7 @@ public final class UnknownFields {
         StoredValue before = origins.getOrDefault(held.value(), replaced);
         before = before != null && before.record == stored.record ? before : null;
         if (account != null && origins.containsKey(held.value())) {
+            allMade = false;
             if (before != null && !before.unknown.isEmpty()) {
                 account.noteKept(before);
             }
@@ -193,6 +230,7 @@ public final class UnknownFields {
         Optional<Map<Integer, StoredValue>> taken =
                 account.isSending() ? put.getOrDefault(held.value(), Optional.empty()) : Optional.empty();
         taken.ifPresent(held.stored().unknown::putAll);
+        allMade &= taken.isEmpty();
         return taken.isPresent();
     }
 

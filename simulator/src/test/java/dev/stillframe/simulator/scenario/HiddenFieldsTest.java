@@ -39,6 +39,7 @@ class HiddenFieldsTest {
                     cx.put(DRAFTS, 2, line(2, "cup", "", 2));
                     cx.put(LISTS, 5, new Lines(List.of(line(1, "cup", "", 4), line(2, "jug", "", 4))));
                     cx.put(LISTS, 4, new Lines(List.of(line(2, "cup", "", 2))));
+                    cx.put(LISTS, 6, new Lines(List.of(line(1, "cup", "", 0), line(2, "jug", "", 4))));
                     cx.sendAt(cx.now().plusSeconds(60), Shop::bill, new Bill(1 /*2 , 5 2*/));
                     cx.put(NAMED, 1, new Named(Map.of("live", List.of(line(1, "urn", "", 700)))));
                     cx.put(CARTS, 1, new Cart(List.of(line(1, "keg", "", 600)), List.of()));
@@ -46,7 +47,7 @@ class HiddenFieldsTest {
                     cx.put(BOARDS, 1, new Board(List.of(List.of(all.get(0)), List.of(all.get(1)))));
                 }
                 @Exposed public static void run(Update cx, String what) {
-                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|count|mail|fresh|add|ship|draft|note|timed|echo|early|twin|pay|alike|file|share|beside|along|among") ? null : cx.get(LISTS, 1).orElseThrow().all();
+                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|count|mail|fresh|add|ship|draft|note|timed|echo|early|twin|pay|alike|file|share|beside|along|among|slide") ? null : cx.get(LISTS, 1).orElseThrow().all();
                     List<List<Item>> columns = what.matches("stack|add") ? cx.get(BOARDS, 1).orElseThrow().columns() : null;
                     switch (what) {
                         case "renumber" -> cx.put(LISTS, 2, new Lines(List.of(line(1, "lamp", "", 0), line(2, "mug", "", 0))));
@@ -115,6 +116,11 @@ class HiddenFieldsTest {
                             cx.put(LISTS, 5, new Lines(both.subList(0, 1)));
                             cx.put(DRAFTS, 3, both.get(1));
                             cx.put(DRAFTS, 1, line(both.get(0).number(), "quill", "", 0));
+                        }
+                        case "slide" -> {
+                            List<Line> both = cx.get(LISTS, 6).orElseThrow().all();
+                            cx.put(LISTS, 6, new Lines(both.subList(1, 2)));
+                            cx.put(DRAFTS, 1, line(both.get(1).number(), "quill", "", 0));
                         }
                         case "share" -> {
                             Line fresh = line(3, "nib", "", 0);
@@ -214,7 +220,7 @@ class HiddenFieldsTest {
 
     /** One successor in the old record's place does not account for a second copy. */
     @ParameterizedTest
-    @ValueSource(strings = {"draft", "note", "timed", "early", "twin", "alike", "beside", "along", "among"})
+    @ValueSource(strings = {"draft", "note", "timed", "early", "twin", "alike", "beside", "along", "among", "slide"})
     void aCopyIsRefusedEvenIfTheRowIsChangedToo(String what) {
         aRecordThatMayBeAnOldOneRemadeIsRefused(what);
     }

@@ -63,6 +63,24 @@ class ReturningShardKeysTest {
     }
 
     @Test
+    void aConstantOfAShardKeyReturnsOnlyInItsPlace() {
+        var stage = new Stage(withRegions("EU"), 2);
+        stage.cluster.deploy(withRegions("EU, ASIA"), 1);
+        stage.cluster.deploy(withRegions("EU"), 1);
+        assertRefused(stage, withRegions("EU, US, ASIA"));
+
+        stage.cluster.deploy(withRegions("EU, US"), 1);
+        assertRefused(stage, withRegions("EU, US, ASIA"));
+
+        stage.cluster.deploy(withRegions("EU"), 1);
+        stage.cluster.deploy(withRegions("EU, ASIA, OTHER"), 1);
+    }
+
+    private static byte[] withRegions(String constants) {
+        return jar("open", "(@ShardKey Region region, String name) {} enum Region { " + constants + " }", "");
+    }
+
+    @Test
     void anEnumThatIsRenamedMayNotPrintOtherwiseOnItsReturn() {
         var stage = new Stage(withPrinted("idle", "Country", "de"), 2);
         stage.cluster.deploy(withPrinted("open", "Country", "de"), 1);

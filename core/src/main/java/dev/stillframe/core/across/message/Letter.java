@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param callback the sender's method that wants the outcome, if any
  * @param context what that method is given beside the outcome. With none, it may hold the time of a timer
  * @param reply the outcome, if this message calls a callback
+ * @param madeInRollback whether a version that lacks hidden fields has made every record of the argument. Never before cluster version 3
  */
 public record Letter(
         String sender,
@@ -21,15 +22,36 @@ public record Letter(
         byte[] argument,
         @Nullable String callback,
         byte[] context,
-        @Nullable Result reply) {
+        @Nullable Result reply,
+        boolean madeInRollback) {
+    private static final int HAS_REPLY = 1;
+    private static final int MADE_IN_ROLLBACK = 2;
+
+    public Letter(
+            String sender,
+            String method,
+            byte[] argument,
+            @Nullable String callback,
+            byte[] context,
+            @Nullable Result reply) {
+        this(sender, method, argument, callback, context, reply, false);
+    }
+
     static Letter read(Decoder in) {
+        String sender = in.string();
+        String method = in.string();
+        byte[] argument = in.bytes();
+        String callback = in.optionalString();
+        byte[] context = in.bytes();
+        int mark = in.below(MADE_IN_ROLLBACK + 1);
         return new Letter(
-                in.string(),
-                in.string(),
-                in.bytes(),
-                in.optionalString(),
-                in.bytes(),
-                in.bool() ? Result.read(in) : null);
+                sender,
+                method,
+                argument,
+                callback,
+                context,
+                mark == HAS_REPLY ? Result.read(in) : null,
+                mark == MADE_IN_ROLLBACK);
     }
 
     void write(Encoder out) {
@@ -38,7 +60,7 @@ public record Letter(
                 .bytes(argument)
                 .optionalString(callback)
                 .bytes(context)
-                .bool(reply != null);
+                .u8(reply != null ? HAS_REPLY : madeInRollback ? MADE_IN_ROLLBACK : 0);
         if (reply != null) {
             Result.write(reply, out);
         }
@@ -47,7 +69,7 @@ public record Letter(
     /** A timer's letter as it is sent. 0.2.0 ignores the context of a letter with no callback. */
     public Letter dueAt(long micros) {
         return new Letter(
-                sender, method, argument, null, new Encoder().varint(micros).toBytes(), null);
+                sender, method, argument, null, new Encoder().varint(micros).toBytes(), null, madeInRollback);
     }
 
     /** The earliest time that its handler may see, since the receiver's group may be behind the sender's. */

@@ -52,10 +52,14 @@ final class KeptFields {
         this.keeping = keeping;
         this.guarding = keeping && RolledBackFields.exist(state, release);
         if (task.letter() != null) {
-            noteLetter(call.method().argument(), call.argument(), task.letter().argument());
+            noteLetter(
+                    call.method().argument(),
+                    call.argument(),
+                    task.letter().argument(),
+                    task.letter().madeInRollback());
             if (task.outcome() instanceof Outcome.Done<?> done
                     && task.letter().reply() instanceof Result.Value(byte[] reply)) {
-                noteLetter(call.method().reply(), done.value(), reply);
+                noteLetter(call.method().reply(), done.value(), reply, false);
             }
         }
     }
@@ -112,7 +116,7 @@ final class KeptFields {
     @Nullable
     Object readAnswer(Codec codec, byte[] bytes) {
         Object value = codec.fromBytes(bytes);
-        unknown.noteMessage(codec, value, bytes);
+        unknown.note(codec, value, bytes, false);
         return value;
     }
 
@@ -129,17 +133,23 @@ final class KeptFields {
         return whole;
     }
 
+    /** Whether the value that was just restored has only records that a version with hidden fields has made. */
+    boolean wasMadeInRollback(Codec codec) {
+        return guarding && appliesTo(codec) && unknown.wereAllMade();
+    }
+
     private void noteRow(TableType table, byte[] key, @Nullable Object value, byte[] bytes) {
         Codec codec = table.value();
-        unknown.noteRow(codec, value, bytes);
+        unknown.note(codec, value, bytes, true);
         if (guarding && appliesTo(codec)) {
             seen.add(key);
             hidden.read(table.name(), key, codec, bytes);
         }
     }
 
-    private void noteLetter(Codec codec, @Nullable Object value, byte[] bytes) {
-        unknown.noteMessage(codec, value, bytes);
+    /** A field that is 0 is not stored, so only a mark tells the old version's new record from one that has lost its value. */
+    private void noteLetter(Codec codec, @Nullable Object value, byte[] bytes, boolean madeInRollback) {
+        unknown.note(codec, value, bytes, guarding && !madeInRollback);
         if (guarding) {
             hidden.receive(codec, bytes);
         }

@@ -362,13 +362,9 @@ final class UpdateRun extends Run implements Update {
 
     private Letter letterOf(
             ServiceMethod handler, @Nullable Object argument, @Nullable String callback, byte[] context) {
-        return new Letter(
-                shard.service().name(),
-                handler.name(),
-                encodeWhole(handler.argument(), argument, null),
-                callback,
-                context,
-                null);
+        byte[] bytes = encodeWhole(handler.argument(), argument, null);
+        boolean made = kept.wasMadeInRollback(handler.argument());
+        return new Letter(shard.service().name(), handler.name(), bytes, callback, context, null, made);
     }
 
     private byte[] encodeResult(@Nullable Object value) {

@@ -1,0 +1,94 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.runtime.metrics.Counter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A record that is put as it was read or received has its own hidden fields, and no other's. */
+class UnchangedRecordsTest {
+    private static final String SOURCE = """
+            record User(String id %s) { %s }
+            record Team(List<User> users) { %s }
+            record Pair(User lead, User deputy) {}
+            @Application(name = "club", services = Club.class) @Service(name = "club") class Club {
+                static final Table<Integer, Team> TEAMS = Table.of("teams", Integer.class, Team.class);
+                static final Table<Integer, Pair> PAIRS = Table.of("pairs", Integer.class, Pair.class);
+                @Exposed public static void make(Update cx, Team team) {
+                    cx.put(TEAMS, 0, team);
+                    cx.put(PAIRS, 0, new Pair(team.users().get(0), team.users().get(1)));
+                }
+                @Exposed public static void later(Update cx, Team team) { cx.sendAt(cx.now().plusSeconds(30), Club::make, team); }
+                @Exposed public static void shuffle(Update cx) {
+                    cx.put(TEAMS, 0, cx.get(TEAMS, 0).orElseThrow());
+                    Pair pair = cx.get(PAIRS, 0).orElseThrow();
+                    cx.put(PAIRS, 0, new Pair(pair.deputy(), pair.lead()));
+                }
+                @Exposed public static List<User> team(Read cx) { return cx.get(TEAMS, 0).orElseThrow().users(); }
+                @Exposed public static User lead(Read cx) { return cx.get(PAIRS, 0).orElseThrow().lead(); }
+            }
+            """;
+    private static final String CREDIT = ", long credit";
+    private static final String TEAM = "{'users':[{'id':'b','credit':500},{'id':'a','credit':7}]}";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            String role | User { role = role == null ? "member" : role; } | '' | 500 7
+            char role   | ''                                              | '' | 500 7
+            String role | User { role = role == null ? "member" : role; } | Team { users = users.stream().sorted(Comparator.comparing(User::id)).toList(); } | 7 500
+            """)
+    void evenIfReadingARowChangesIt(String added, String user, String team, String credits) {
+        var stage = new Stage(jar(CREDIT, "", ""), 1);
+        stage.update(0, "club.make", TEAM).result();
+        stage.cluster.deploy(jar("", "", ""), 1);
+        stage.cluster.deploy(jar(", " + added, user, team), 1);
+
+        stage.update(0, "club.shuffle", "{}").result();
+
+        stage.cluster.deploy(jar(", " + added + CREDIT, user, team), 1);
+        assertThat(creditsOf(stage)).isEqualTo(credits);
+        assertThat(stage.read(0, "club.lead", "{}").result().get("credit").asInt())
+                .isEqualTo(7);
+    }
+
+    @Test
+    void andSoItIsTakenDuringARollback() {
+        String raising = "User { id = id.toUpperCase(Locale.ROOT); }";
+        var stage = new Stage(jar("", raising, ""), 1);
+        stage.cluster.deploy(jar(CREDIT, "", ""), 1);
+        stage.update(0, "club.make", TEAM).result();
+        stage.cluster.deploy(jar("", raising, ""), 1);
+
+        stage.update(0, "club.shuffle", "{}").result();
+
+        stage.cluster.deploy(jar(CREDIT, "", ""), 1);
+        assertThat(creditsOf(stage)).isEqualTo("500 7");
+        assertThat(stage.read(0, "club.lead", "{}").result().get("credit").asInt())
+                .isEqualTo(7);
+    }
+
+    /** A field that is 0 is not stored, so the message looks like one of the old version's. */
+    @Test
+    void aMessageThatMayHaveZeroedOneIsKeptForTheNewerVersion() {
+        var stage = new Stage(jar("", "", ""), 1);
+        stage.cluster.deploy(jar(CREDIT, "", ""), 1);
+        stage.update(0, "club.make", TEAM).result();
+        stage.update(0, "club.later", TEAM.replaceAll("\\d+", "0")).result();
+        stage.cluster.deploy(jar("", "", ""), 1);
+
+        stage.runFor(31_000);
+
+        assertThat(stage.count(Counter.MESSAGES_FAILED)).isOne();
+    }
+
+    private static String creditsOf(Stage stage) {
+        return String.join(" ", stage.read(0, "club.team", "{}").result().findValuesAsText("credit"));
+    }
+
+    private static byte[] jar(String fields, String user, String team) {
+        return TestJars.compile(SOURCE.formatted(fields, user, team));
+    }
+}
