@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -18,6 +19,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objectweb.asm.Handle;
@@ -172,11 +174,27 @@ final class Listing {
         }
         record.recordComponents.stream()
                 .filter(component -> loaded.contains(component.name))
-                .forEach(this::meetTypesOf);
+                .sorted(Comparator.comparing(component -> component.name))
+                .forEach(component -> {
+                    add(typeOf(component));
+                    meetTypesOf(component);
+                });
+    }
+
+    /** The same JSON may give other values of another type. The jar's types count only by their kind, as their names may change. */
+    private String typeOf(RecordComponentNode component) {
+        return CLASS_IN_SIGNATURE.matcher(signatureOf(component)).replaceAll(found -> {
+            ClassNode type = classes.get(found.group(1));
+            return Matcher.quoteReplacement(type == null ? found.group() : type.superName);
+        });
+    }
+
+    private static String signatureOf(RecordComponentNode component) {
+        return Objects.requireNonNullElse(component.signature, component.descriptor);
     }
 
     private void meetTypesOf(RecordComponentNode component) {
-        meetTypesIn(Objects.requireNonNullElse(component.signature, component.descriptor));
+        meetTypesIn(signatureOf(component));
     }
 
     private void meetTypesIn(String signature) {
@@ -208,6 +226,9 @@ final class Listing {
         if (record == null || record.recordComponents == null) {
             return "";
         }
+        record.recordComponents.stream()
+                .filter(each -> each.name.equals(component))
+                .forEach(each -> add(typeOf(each)));
         String formula = Formula.of(classes, record, component);
         if (formula == null) {
             listConstructor(record);

@@ -150,6 +150,33 @@ class AlteredShardKeysTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "" + Objects.hash(part)       | %s       | String | UUID
+            "%s".formatted(part)          | %s       | String | Lang
+            "%s".formatted(part)          | %s       | Lang   | String
+            "" + part.hashCode()          | List<%s> | String | UUID
+            "" + Objects.hash(part.all()) | In       | String | UUID
+            """)
+    void norMayTheTypeOfAComponentThatItIsMadeOf(String key, String type, String before, String after)
+            throws InvalidApplication {
+        String source = """
+                record Page(%s part, @ShardKey String key) { Page { key = KEY; } } record In(List<%%s> all) {}
+                enum Lang { DE; public String toString() { return "de"; } }
+                @Application(name = "site", services = Pages.class) @Service(name = "pages", shards = 2) class Pages {
+                    @Exposed public static void view(Update cx, Page page) {}
+                }
+                """.formatted(type);
+        Program deployed =
+                Program.load(TestJars.compile(source.replace("%s", before).replace("KEY", key)), 1);
+        Program next = Program.load(TestJars.compile(source.replace("%s", after).replace("KEY", key)), 1);
+
+        assertThat(next.incompatibilities(deployed, false, true))
+                .singleElement()
+                .asString()
+                .contains("makes another shard key");
+    }
+
     private static Program keyedByPart(String body, String types) throws InvalidApplication {
         return Program.load(TestJars.compile("""
                 record Account(@ShardKey String key, String name, Part part, Set<String> tags) { Account { %s } } %s
