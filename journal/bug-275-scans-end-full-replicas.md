@@ -1,6 +1,6 @@
 # Bug 275: scans beside overwrites ended the replicas of a full group
 
-Found by the tester of recent fixes (a model).
+Found by the tester of recent fixes (a model). Its script failed once more after the first fix, and the fixer of load (a model) found the fourth holder.
 
 ## How it showed
 
@@ -8,26 +8,30 @@ A full group of three, with heaps of 256 MiB, took 100 updates and 10 scans of 1
 
 ## Cause
 
-Heap dumps showed three holders that nothing counted.
+Heap dumps showed four holders that nothing counted.
 
 - A scan was copied out of the store before it was paid for, and a read that was refused kept its copy until its next turn.
 - A replica encoded a peer's long scan into a buffer that grew by doubling.
 - A follower that fell behind let go of its state to make room for a peer's, but the blocks that it had just reproduced still held all of it.
   That takes no scan, only a large state and a lag.
+- A scan that the store could not serve was copied whole from the group's own state before it was paid for. Each lane held one such copy, and a node with
+  no reader beside it has a lane for nearly every core. With 16 lanes, two dumps had 70 and 94 MB of them.
 
 ## Fix
 
-`CopiedRows` has each row counted before it is copied, and a refused read keeps none. `RowServer` reserves room for a long answer, writes it in one
-step, and otherwise says that it is busy. A replica that is rebuilding drops what it has reproduced.
+`CopiedRows` has each row counted before it is copied, from the store or from the state, and a refused read keeps none. `RowServer` reserves room for a
+long answer, writes it in one step, and otherwise says that it is busy. A replica that is rebuilding drops what it has reproduced.
 
 ## Test
 
 `LargeStateTransferTest.nothingElseKeepsItsOwnStateOnTheHeap` was seen to fail without the last part. The other two have new tests in
 `ScannedRowsTest` and `AnsweringTest`, which cannot be run on the old code. Without either part the script still failed.
+`LentRowsTest.aScanThatFindsNoRoomIsRefusedBeforeItIsCopied` was seen to fail with the fourth holder.
 
 ## Scripts
 
-`scans-end-full-replicas` passed six runs of six, three at a time on eight cores, where it had failed three of three.
+`scans-end-full-replicas` passed six runs of six, three at a time on eight cores, where it had failed three of three. Few cores mean few lanes,
+so those runs missed the fourth holder. `scans-on-many-lanes-end-replicas` fails with it and passes without it, also with `CONTROL=1`.
 
 ## Cost
 

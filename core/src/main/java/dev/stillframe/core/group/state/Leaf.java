@@ -42,6 +42,12 @@ final class Leaf extends Subtree {
         return blob == null ? Page.value(page, index) : blob.value().clone();
     }
 
+    /** The caller must not change it. */
+    byte[] lendValue(int index) {
+        Blob blob = blob(index);
+        return blob == null ? Page.value(page, index) : blob.value();
+    }
+
     /** Writes the value's length plus {@code bias}, then the value. */
     void writeValue(int index, int bias, Encoder out) {
         Blob blob = blob(index);

@@ -3,14 +3,20 @@ package dev.stillframe.core.group.state;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** One {@link Rows#scan}. It enters no node beyond its last row, so a proof need not hold one. */
 final class Scan {
+    private interface Values {
+        byte[] of(Leaf leaf, int index);
+    }
+
     private final byte[] from;
     private final byte[] to;
     private final int limit;
     private final boolean backward;
-    private final List<Entry> rows = new ArrayList<>();
+    private int count;
+    private byte[] lastKey = {};
     private long bytesLeft;
     private boolean stopped;
 
@@ -23,10 +29,20 @@ final class Scan {
     }
 
     List<Entry> run(Subtree root) {
-        if (readsAnything()) {
-            visit(root);
-        }
+        List<Entry> rows = new ArrayList<>();
+        run(root, Leaf::value, (key, value) -> rows.add(new Entry(key, value)));
         return rows;
+    }
+
+    /** Copies no large value. */
+    void lend(Subtree root, BiConsumer<byte[], byte[]> each) {
+        run(root, Leaf::lendValue, each);
+    }
+
+    private void run(Subtree root, Values values, BiConsumer<byte[], byte[]> each) {
+        if (readsAnything()) {
+            visit(root, values, each);
+        }
     }
 
     boolean readsAnything() {
@@ -35,34 +51,35 @@ final class Scan {
 
     /** The start of the range that the result depends on. */
     byte[] coveredFrom() {
-        return stopped && backward ? rows.getLast().key() : from;
+        return stopped && backward ? lastKey : from;
     }
 
     /** Its exclusive end. */
     byte[] coveredTo() {
-        return stopped && !backward ? Page.successor(rows.getLast().key()) : to;
+        return stopped && !backward ? Page.successor(lastKey) : to;
     }
 
-    private void visit(Subtree node) {
+    private void visit(Subtree node, Values values, BiConsumer<byte[], byte[]> each) {
         int last = Page.countBelow(node.page, to);
         if (node instanceof Inner inner) {
             int first = inner.indexFor(from);
             for (int i = 0; i <= last - first && !stopped; i++) {
-                visit(inner.children[backward ? last - i : first + i]);
+                visit(inner.children[backward ? last - i : first + i], values, each);
             }
         } else {
             Leaf leaf = node.asLeaf();
             int first = Page.countBelow(leaf.page, from);
             for (int i = 0; i < last - first && !stopped; i++) {
-                add(leaf, backward ? last - 1 - i : first + i);
+                add(leaf, backward ? last - 1 - i : first + i, values, each);
             }
         }
     }
 
-    private void add(Leaf leaf, int index) {
-        Entry row = new Entry(Page.key(leaf.page, index), leaf.value(index));
-        rows.add(row);
-        bytesLeft -= (long) row.key().length + row.value().length;
-        stopped = rows.size() == limit || bytesLeft < 0;
+    private void add(Leaf leaf, int index, Values values, BiConsumer<byte[], byte[]> each) {
+        lastKey = Page.key(leaf.page, index);
+        byte[] value = values.of(leaf, index);
+        each.accept(lastKey, value);
+        bytesLeft -= (long) lastKey.length + value.length;
+        stopped = ++count == limit || bytesLeft < 0;
     }
 }

@@ -1,6 +1,7 @@
 package dev.stillframe.core.group.state;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One version of the state. It never changes, and any thread may read it. */
@@ -30,6 +31,12 @@ public final class Snapshot implements Rows {
     @Override
     public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes, boolean backward) {
         return new Scan(from, to, limit, maxBytes, backward).run(root);
+    }
+
+    /** Gives each key and value of that scan to a caller that copies only what it has room for, and changes none. */
+    public void lend(
+            byte[] from, byte[] to, int limit, long maxBytes, boolean backward, BiConsumer<byte[], byte[]> each) {
+        new Scan(from, to, limit, maxBytes, backward).lend(root, each);
     }
 
     /** About the part of {@link #bytes} that the rows of a range take. */

@@ -82,7 +82,7 @@ public final class Lookup {
         }
     }
 
-    /** Fills it from the node's store. {@code scan} and this return false if the rows are unknown there. */
+    /** Fills it from the node's store or state. {@code scan} and this return false if the rows are unknown there. */
     public boolean copy(Predicate<RowSink> scan, long atHeight, int node) {
         var copies = new CopiedRows(chain.memory.another());
         boolean known = scan.test(copies);

@@ -51,7 +51,7 @@ public final class ScannedRows implements RowSink {
         later.set(rows);
     }
 
-    void clear() {
+    public void clear() {
         buffered = 0;
         later.clear();
     }

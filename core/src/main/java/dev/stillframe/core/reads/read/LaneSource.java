@@ -7,7 +7,7 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
-import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.reads.chain.Conclusion;
 import dev.stillframe.core.reads.chain.Extras;
 import dev.stillframe.core.reads.chain.GroupState;
@@ -20,6 +20,7 @@ import dev.stillframe.core.reads.fetch.Errand;
 import dev.stillframe.core.reads.fetch.Fetch;
 import dev.stillframe.core.reads.fetch.Fetched;
 import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.reads.store.RowSink;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.frame.Seals;
@@ -43,7 +44,7 @@ final class LaneSource implements Source {
     private static final byte[] DEPLOYMENT_KEY = Deployment.key();
 
     /** This node's own group at a frame. */
-    private record Loan(long frame, long height, Rows state, long epoch) {}
+    private record Loan(long frame, long height, Snapshot state, long epoch) {}
 
     private record Known(long frame, GroupState state) {}
 
@@ -101,11 +102,12 @@ final class LaneSource implements Source {
         if (cursor.scan(group, range, frame, maxBytes, into)) {
             return true;
         }
-        List<Entry> lent = scanOnLoan(group, range, frame, maxBytes);
-        if (lent != null) {
-            into.set(lent);
+        Loan loan = loanOf(group, frame);
+        if (loan == null) {
+            return false;
         }
-        return lent != null;
+        into.clear();
+        return scanLent(loan.state(), range, maxBytes, into);
     }
 
     @Override
@@ -243,7 +245,7 @@ final class LaneSource implements Source {
         }
         forEachWanted(errand, lookup -> {
             if (lookup.scans()) {
-                lookup.fill(lookup.range().scan(lent.state(), lookup.maxBytes()), lent.height(), settings.self());
+                copyLent(lookup, lent.state(), lent.height(), settings.self());
             } else {
                 lookup.fill(lent.state().get(lookup.key()), lent.height(), settings.self());
             }
@@ -257,10 +259,9 @@ final class LaneSource implements Source {
                     sink -> cursor.scan(lookup.group(), lookup.range(), lookup.frame(), lookup.maxBytes(), sink),
                     height,
                     Topology.NO_NODE);
-            List<Entry> rows =
-                    held ? null : scanOnLoan(lookup.group(), lookup.range(), lookup.frame(), lookup.maxBytes());
-            if (rows != null) {
-                lookup.fill(rows, height, Topology.NO_NODE);
+            Loan loan = held ? null : loanOf(lookup.group(), lookup.frame());
+            if (loan != null) {
+                copyLent(lookup, loan.state(), height, Topology.NO_NODE);
             }
         } else if (height >= 0) {
             Decoder row = find(lookup.group(), lookup.key(), lookup.key().length, lookup.frame());
@@ -283,9 +284,20 @@ final class LaneSource implements Source {
         }
     }
 
-    private @Nullable List<Entry> scanOnLoan(int group, Range range, long frame, long maxBytes) {
-        Loan loan = loanOf(group, frame);
-        return loan == null ? null : range.scan(loan.state(), maxBytes);
+    private static void copyLent(Lookup lookup, Snapshot state, long height, int node) {
+        lookup.copy(sink -> scanLent(state, lookup.range(), lookup.maxBytes(), sink), height, node);
+    }
+
+    /** The sink has each row counted before it copies it. Unlike the store, a state knows every range. */
+    private static boolean scanLent(Snapshot state, Range range, long maxBytes, RowSink sink) {
+        state.lend(
+                range.from(),
+                range.to(),
+                range.limit(),
+                maxBytes,
+                range.backward(),
+                (key, value) -> sink.row(key, key.length, value, 0, value.length));
+        return true;
     }
 
     private @Nullable Decoder findOnLoan(int group, byte[] key, int length, long frame) {
