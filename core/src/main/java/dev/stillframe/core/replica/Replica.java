@@ -104,7 +104,11 @@ public final class Replica {
 
     /** Hears, every 50 ms or so, that one batch is still arriving from a peer, whose heartbeats wait behind it. */
     public void arriving(int peer) {
-        if (voter != null && node.topology().hasNode(peer) && node.topology().areSiblings(peer, node.self())) {
+        if (!node.topology().hasNode(peer)) {
+            return;
+        }
+        protocols.exports.arriving(peer);
+        if (voter != null && node.topology().areSiblings(peer, node.self())) {
             node.timers().refresh();
             voter.replication.raft.arriving(node.topology().replicaOf(peer));
             node.timers().wakeIn(0);

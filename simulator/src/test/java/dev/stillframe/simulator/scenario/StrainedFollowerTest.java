@@ -231,6 +231,61 @@ class StrainedFollowerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aPageThatIsStillArrivingIsNotAskedForAgain(int replicas) {
+        Stage stage = withOnePage(replicas);
+        long before = stage.count(Counter.BYTES_SENT);
+
+        assertThat(pageOverSlowLinks(stage, stage.cluster.nodes(node -> node != door(stage)), 2_800))
+                .isInstanceOf(Answer.class);
+        assertThat(stage.count(Counter.BYTES_SENT) - before).isBetween(1L << 20, 2L << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aReplicaBehindASlowLinkDelaysOneRequestAndNotEach(int replica) {
+        Stage stage = withOnePage(3);
+        Set<Integer> slow = Set.of(stage.cluster.topology().node(home(stage), replica));
+        pageOverSlowLinks(stage, slow, 6_000);
+
+        for (int round = 0; round < 3; round++) {
+            assertThat(pageOverSlowLinks(stage, slow, 6_000)).isInstanceOf(Answer.class);
+        }
+    }
+
+    private Stage withOnePage(int replicas) {
+        Stage stage = new Stage(JAR, new Topology(2, replicas), Limits.DEFAULTS, 256 << 20, 1);
+        stage.update(0, "desk.mark", 2_000).result();
+        stage.runFor(300);
+        token = ask(stage, door(stage), "desk", "items").body().get("token").asText();
+        stage.runFor(300);
+        return stage;
+    }
+
+    private static int home(Stage stage) {
+        return stage.cluster.machine(0).replica().status().services().get("desk");
+    }
+
+    private static int door(Stage stage) {
+        return stage.cluster.topology().node(1 - home(stage), 0);
+    }
+
+    /** The simulated links have no width, so this says what a real link says while a batch crawls over it. */
+    private Response pageOverSlowLinks(Stage stage, Set<Integer> peers, long millis) {
+        int door = door(stage);
+        LinkFault lag = LinkFault.lag(peers, Set.of(door), millis * 1_000);
+        stage.cluster.network().add(lag);
+        List<Response> responses = new ArrayList<>();
+        stage.cluster.submitExport(door, (it, done) -> it.rows("desk", "items", token, null, done), responses::add);
+        while (responses.isEmpty()) {
+            stage.runFor(50);
+            peers.forEach(stage.cluster.machine(door).replica()::arriving);
+        }
+        stage.cluster.network().remove(lag);
+        return responses.getFirst();
+    }
+
     private Stage.Reply ask(Stage stage, int node, String service, String table) {
         return stage.export(node, (it, done) -> it.changes(service, table, token, done));
     }

@@ -84,6 +84,10 @@ final class Export {
         }
     }
 
+    void arriving(int peer) {
+        gathering.arriving(peer);
+    }
+
     Failure tooLarge() {
         return Pages.tooLarge(ask);
     }

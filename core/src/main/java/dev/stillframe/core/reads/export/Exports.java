@@ -81,6 +81,12 @@ public final class Exports {
         shedTo(roomBytes);
     }
 
+    /** Hears that one batch is still arriving from a peer. */
+    public void arriving(int peer) {
+        node.timers().glance();
+        open.forEach(asked -> asked.export().arriving(peer));
+    }
+
     /** The latest give way, so that of requests which do not fit together one is always answered. */
     private void shedTo(long roomBytes) {
         long keptBytes = 0;

@@ -57,11 +57,21 @@ final class Gathering {
         if (part != null) {
             part.receive(from, answer);
             news = true;
-            if (answer.outcome() != Exported.Outcome.NOT_NOW) {
+            if (answer.outcome() != Exported.Outcome.NOT_NOW && !part.isSlow(from)) {
                 informants.answered(from);
             }
             if (ask.page() == null) {
                 trim(mostBytes);
+            }
+        }
+    }
+
+    void arriving(int peer) {
+        GroupPart part = parts.get(node.topology().groupOf(peer));
+        if (part != null) {
+            part.arriving(peer);
+            if (part.isSlow(peer)) {
+                informants.passOver(peer);
             }
         }
     }

@@ -26,6 +26,13 @@ final class GroupPart {
     private int giver;
     private int tries;
     private long askAt;
+    private long askedAt;
+
+    /** The replica that was asked last, until it answers. */
+    private int awaited = Topology.NO_NODE;
+
+    /** The last replica that was waited for past the usual time, because its link was still carrying something. */
+    private int slow = Topology.NO_NODE;
 
     /** Whether it has asked for the rest of a block. From then on it takes nothing else. */
     private boolean piecing;
@@ -62,7 +69,20 @@ final class GroupPart {
         return answer != null && answer.outcome() == outcome;
     }
 
+    /** The answer may be in the batch that is arriving, or behind it. A copy would only fill the link. */
+    void arriving(int peer) {
+        if (peer == awaited) {
+            askAt = node.now() + PATIENCE_MICROS;
+            slow = node.now() - askedAt >= PATIENCE_MICROS ? peer : slow;
+        }
+    }
+
+    boolean isSlow(int peer) {
+        return peer == slow;
+    }
+
     void receive(int from, Exported given) {
+        awaited = from == awaited ? Topology.NO_NODE : awaited;
         if (piecing) {
             receivePiece(from, given);
             return;
@@ -92,8 +112,8 @@ final class GroupPart {
     }
 
     private void askNext(int peer) {
-        tries = Math.floorMod(
-                node.topology().replicaOf(peer) - firstReplica, node.topology().voting());
+        int replica = node.topology().replicaOf(peer) + (isSlow(peer) ? 1 : 0);
+        tries = Math.floorMod(replica - firstReplica, node.topology().voting());
         askAt = node.now();
     }
 
@@ -153,9 +173,11 @@ final class GroupPart {
         if (node.timers().isDue(askAt)) {
             Topology topology = node.topology();
             int replica = (firstReplica + tries++) % topology.voting();
-            askAt = node.now() + PATIENCE_MICROS;
+            awaited = topology.node(group, replica);
+            askedAt = node.now();
+            askAt = askedAt + PATIENCE_MICROS;
             node.timers().wakeAt(askAt);
-            node.send(topology.node(group, replica), ask);
+            node.send(awaited, ask);
         }
     }
 }

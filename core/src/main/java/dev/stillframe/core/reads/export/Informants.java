@@ -21,4 +21,13 @@ final class Informants {
     void answered(int peer) {
         byGroup.put(node.topology().groupOf(peer), node.topology().replicaOf(peer));
     }
+
+    /** Another replica may have a faster link. */
+    void passOver(int peer) {
+        int group = node.topology().groupOf(peer);
+        int replica = node.topology().replicaOf(peer);
+        if (firstOf(group) % node.topology().voting() == replica) {
+            byGroup.put(group, replica + 1);
+        }
+    }
 }
