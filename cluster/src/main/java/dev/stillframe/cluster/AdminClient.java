@@ -94,7 +94,13 @@ public final class AdminClient implements AutoCloseable {
     private NodeStatus survey(int node) {
         try {
             byte[] body = succeed(node, request(node, "/v1/admin/status"), STATUS_TIMEOUT);
-            return new NodeStatus(config.member(node), JSON.readTree(body));
+            Member member = config.member(node);
+            JsonNode status = JSON.readTree(body);
+            String id = status.path("id").asText(member.id());
+            return id.equals(member.id())
+                    ? new NodeStatus(member, status)
+                    : NodeStatus.down(
+                            member, id + " answers at its address. Is this copy of cluster.toml out of date?");
         } catch (ClusterException | IOException e) {
             String reason = ClusterException.reason(e);
             boolean untrusted = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)

@@ -9,7 +9,6 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PublicKey;
 import java.security.SecureRandom;
-import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
@@ -33,7 +32,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 final class Authority {
     // A wrong wall clock must not cause an outage, so certificates do not expire (RFC 5280, 4.1.2.5).
     private static final Instant NOT_BEFORE = Instant.EPOCH;
-    private static final String ALGORITHM = "SHA256withECDSA";
+    static final String ALGORITHM = "SHA256withECDSA";
     private static final Instant NOT_AFTER = Instant.parse("9999-12-31T23:59:59Z");
 
     private final SecureRandom random = new SecureRandom();
@@ -64,11 +63,7 @@ final class Authority {
     }
 
     private boolean signsAs(X509Certificate trusted) throws GeneralSecurityException {
-        var signature = Signature.getInstance(ALGORITHM);
-        signature.initSign(keys.getPrivate());
-        byte[] signed = signature.sign();
-        signature.initVerify(trusted.getPublicKey());
-        return trusted.getPublicKey().equals(keys.getPublic()) && signature.verify(signed);
+        return trusted.getPublicKey().equals(keys.getPublic()) && PemFile.isKeyOf(keys.getPrivate(), trusted);
     }
 
     Authority(Path keyFile, Path certificateFile) throws GeneralSecurityException {

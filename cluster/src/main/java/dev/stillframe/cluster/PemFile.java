@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -28,6 +29,14 @@ public final class PemFile {
 
     public static X509Certificate certificate(Path pem) throws GeneralSecurityException {
         return certificates(pem).getFirst();
+    }
+
+    public static boolean isKeyOf(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
+        var signature = Signature.getInstance(Authority.ALGORITHM);
+        signature.initSign(key);
+        byte[] signed = signature.sign();
+        signature.initVerify(certificate.getPublicKey());
+        return signature.verify(signed);
     }
 
     /** At least one. */

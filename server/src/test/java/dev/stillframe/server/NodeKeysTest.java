@@ -2,6 +2,7 @@ package dev.stillframe.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.PrivateFile;
@@ -12,6 +13,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeKeysTest {
+    @Test
+    void aCertificateWaitsForItsKey(@TempDir Path dir) {
+        ClusterFolder cluster = ClusterPlan.loopback(1, 1, 7000).withTls().create(dir.resolve("a"));
+        ClusterFolder other = ClusterPlan.loopback(1, 1, 7000).withTls().create(dir.resolve("b"));
+        NodeFolder node = cluster.node(0);
+        var taken = new ArrayList<>(List.of(NodeKeys.read(node)));
+        var watcher = new NodeKeys.Watcher(node, taken.getFirst(), taken::add);
+
+        PrivateFile.write(
+                node.authorityCertificate(), PrivateFile.read(other.node(0).authorityCertificate()));
+        PrivateFile.write(node.tlsCertificate(), PrivateFile.read(other.node(0).tlsCertificate()));
+        watcher.run();
+        assertThat(taken).hasSize(1);
+
+        PrivateFile.write(node.tlsKey(), PrivateFile.read(other.node(0).tlsKey()));
+        watcher.run();
+        assertThat(taken).hasSize(2);
+    }
+
     @Test
     void aNodeTakesOnlyTheNextStepAndRenewsItsLinksOnlyAtTheLast(@TempDir Path dir) {
         NodeFolder node = ClusterPlan.loopback(1, 1, 7000).create(dir).node(0);

@@ -4,6 +4,7 @@ import dev.stillframe.cluster.Holder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.server.net.Tls;
+import dev.stillframe.server.net.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -322,6 +323,7 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
         if (!established && !closed) {
             tellRoster();
             established = true;
+            Transport.stopProbing(channel);
             listener.established(this);
         }
     }

@@ -128,6 +128,9 @@ public sealed interface Tls {
                 // Given files, Netty would load all of Bouncy Castle's provider to parse them.
                 PrivateKey key = PemFile.privateKey(folder.tlsKey());
                 X509Certificate own = PemFile.certificate(folder.tlsCertificate());
+                if (!PemFile.isKeyOf(key, own)) {
+                    throw new GeneralSecurityException("tls.key is not the key of tls.pem: copy both");
+                }
                 if (!CertifiedNames.cover(own, folder.member().host())) {
                     throw new GeneralSecurityException(
                             "tls.pem does not name its host, " + folder.member().host() + REISSUE);

@@ -110,15 +110,31 @@ public final class Transport {
                 }));
     }
 
-    /** The address must be resolved already, because a look-up here would block the loop. */
+    /**
+     * The address must be resolved already, because a look-up here would block the loop. Where it can, the kernel probes the peer each
+     * second until {@link #stopProbing}, since one that went away after it acknowledged a greeting would otherwise never be missed.
+     */
     public ChannelFuture connect(InetSocketAddress address, Consumer<Channel> setUp) {
-        return new Bootstrap()
+        var bootstrap = new Bootstrap();
+        if (epoll) {
+            bootstrap
+                    .option(ChannelOption.SO_KEEPALIVE, true)
+                    .option(EpollChannelOption.TCP_KEEPIDLE, 1)
+                    .option(EpollChannelOption.TCP_KEEPINTVL, 1);
+        }
+        return bootstrap
                 .group(loop)
                 .channelFactory(() -> epoll ? new EpollSocketChannel() : new NioSocketChannel())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .disableResolver()
                 .handler(initializer(setUp))
                 .connect(address);
+    }
+
+    public static void stopProbing(Channel channel) {
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_KEEPALIVE, false);
+        }
     }
 
     /** Has the kernel, where it can, close a connection whose bytes go unacknowledged for this long. */
