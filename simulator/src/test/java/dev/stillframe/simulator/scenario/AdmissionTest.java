@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.simulator.LinkFault;
 import java.util.ArrayList;
 import java.util.List;
@@ -142,6 +143,21 @@ class AdmissionTest {
                 .allMatch(Stage.Reply::hasCome)
                 .map(Stage.Reply::code)
                 .containsOnly("ok", "overloaded");
+    }
+
+    /** Blocks begin to take 150 ms once the burst is let in. Each start puts the measurements of the pace at other times. */
+    @ParameterizedTest
+    @ValueSource(ints = {700, 750, 800, 850, 900, 950, 1_000})
+    void aBurstOfSlowUpdatesEndsWithinThreeSeconds(int slowAfterMillis) {
+        Stage stage = new Stage(JAR, new Topology(1, 1), Limits.DEFAULTS, 256 << 20, 1);
+        List<Stage.Reply> reports = IntStream.range(0, 300)
+                .mapToObj(key -> stage.startUpdate(0, "notes.report", key, null))
+                .toList();
+        stage.runFor(slowAfterMillis);
+        stage.cluster.machine(0).processor().slowJobsBy(150_000);
+
+        assertThat(reports).map(report -> stage.await(report).code()).containsOnly("ok", "overloaded");
+        assertThat(reports).allMatch(report -> report.tookMicros() <= 3_000_000);
     }
 
     @Test
