@@ -49,6 +49,7 @@ final class ClockPoll {
     private final Node node;
     private final Ledger ledger;
     private final AgreedTime time;
+    private final ClockRecheck recheck;
     /** Added to the time of a question, so that an answer to an earlier run of this node matches none. */
     private final long nonce;
     /** By node. Only one round's count together, or clocks that were wrong one after another could make a majority. */
@@ -79,12 +80,15 @@ final class ClockPoll {
         this.node = node;
         this.ledger = ledger;
         this.time = node.time();
+        this.recheck = new ClockRecheck(node, PATIENCE_MICROS);
         this.nonce = node.host().random().nextLong();
     }
 
     /** Whether a leader may cut blocks. */
     boolean isSure() {
-        return !isNeeded() || (time.isKnown() && (isSoleVoter() || node.now() - agreedAt < TRUST_MICROS));
+        return !isNeeded()
+                || (time.isKnown()
+                        && (isSoleVoter() || (node.now() - agreedAt < TRUST_MICROS && !recheck.isUnderWay())));
     }
 
     void turn(boolean leading) {
@@ -96,11 +100,12 @@ final class ClockPoll {
             vouchedMicros = 0;
             return;
         }
+        boolean stalled = recheck.turn(time.isKnown() && !isSoleVoter() ? heard.keySet() : Set.of());
         if (!polling) {
             polling = true;
             beganAt = node.now();
             beginRound();
-        } else if (node.timers().isDue(roundAt + ROUND_MICROS)) {
+        } else if (stalled || node.timers().isDue(roundAt + ROUND_MICROS)) {
             beginRound();
         }
         if (!time.isKnown()) {
@@ -151,6 +156,7 @@ final class ClockPoll {
                     from,
                     new Lead(reading.wallMicros() - node.now(), reading.wallMicros() - askedAt, reading.wallMicros()));
             judge();
+            recheck.heard(from, askedAt);
         }
     }
 

@@ -58,6 +58,21 @@ class CorrectedTimeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesALeapOfTheLeadersOwnClocksShowInAnUpdate(boolean wallClockToo) {
+        begin(1);
+        Machine leader = stage.cluster.awaitLeader(idle);
+        for (int leaps = 1; leaps <= 6; leaps++) {
+            leader.clocks().gain(600_000);
+            leader.clocks().misset(wallClockToo ? leaps * 600_000L : 0);
+            for (int i = 0; i < 20; i++) {
+                Stage.Reply asked = stage.update(leader.node(), "idle.ask", 0);
+                assertThat(asked.result().asLong()).isBetween(trueMs() - 600, trueMs() + 250);
+            }
+        }
+    }
+
     @Test
     void aSmallStepBackTurnsNoReadBack() {
         begin(1);
