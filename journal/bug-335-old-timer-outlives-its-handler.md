@@ -16,8 +16,8 @@ The fix of [bug 171](bug-171-old-timer-retyped.md) looked only for the last jar 
 A message for a method with no record keeps out every jar but the last that had the method. `PastServices` notes methods too, and each
 rollback looks at the kept jars that ran since. The refusal names the next jar to show.
 
-Before `stillframe upgrade`, only timers and failed messages are judged so, and not those in a queue. Offers leave no record then, so a queued one may come from a
-deployment that is half done, which must be able to finish. A cluster that has no list of past jars, as 0.1.0 leaves it, is not covered either. Neither case was reproduced.
+Before `stillframe upgrade`, outcomes in a queue are not judged so: see [bug 377](bug-377-retried-message-retyped-before-upgrade.md).
+A cluster that has no list of past jars, as 0.1.0 leaves it, is not covered either. That was not reproduced.
 
 ## Test
 

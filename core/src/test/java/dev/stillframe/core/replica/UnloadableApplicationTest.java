@@ -9,6 +9,7 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
@@ -24,8 +25,6 @@ import org.junit.jupiter.api.Test;
 
 /** A jar was accepted by a release that was more lenient than the one which now starts on its data. */
 class UnloadableApplicationTest {
-    private static final Settings ALONE =
-            new Settings(new Topology(1, 1), 0, Limits.DEFAULTS, new byte[32], new byte[32], 1 << 30);
     private static final String SHOP = """
             @Application(name = "shop", services = Shop.class) @Service(name = "shop", shards = 2) class Shop {
                 static final Table<Integer, Integer> VISITS = Table.of("visits", Integer.class, Integer.class);
@@ -40,6 +39,7 @@ class UnloadableApplicationTest {
                     .collect(Collectors.toUnmodifiableMap(code -> code, code -> code));""";
 
     private final LenientHost host = new LenientHost();
+    private Topology alone = new Topology(1, 1);
     private Replica replica;
 
     @Test
@@ -58,6 +58,16 @@ class UnloadableApplicationTest {
 
         assertThat(deploy(large)).contains("\"version\"");
         assertThat(visit()).contains("\"result\":2");
+    }
+
+    @Test
+    void butNotWhileNodesOfTheLastReleaseMayHaveToLoadIt() throws IOException {
+        alone = new Topology(0, Version.THIRD - 1, 1, 1, 1, alone.seats());
+        byte[] large = restartAfterAccepting(DEAR_CONSTANTS);
+        host.runUntil(replica, replica::isReady);
+        assertThat(deploy(TestJars.compile(SHOP))).contains("\"version\"");
+
+        assertThat(deploy(large)).contains("ran out of allocation", "stillframe upgrade");
     }
 
     @Test
@@ -80,12 +90,13 @@ class UnloadableApplicationTest {
         byte[] jar = TestJars.compile(SHOP.replace("// constants", constants));
         host.excused = jar;
         Replica.format(host.disk());
-        replica = Replica.start(ALONE, host);
+        var settings = new Settings(alone, 0, Limits.DEFAULTS, new byte[32], new byte[32], 1 << 30);
+        replica = Replica.start(settings, host);
         host.runUntil(replica, replica::isReady);
         deploy(jar);
         assertThat(visit()).contains("\"result\":1");
         host.excused = null;
-        replica = Replica.start(ALONE, host);
+        replica = Replica.start(settings, host);
         return jar;
     }
 

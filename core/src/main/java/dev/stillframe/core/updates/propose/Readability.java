@@ -153,6 +153,14 @@ final class Readability {
         }
     }
 
+    /** One that this group has sent. Only an outcome can be for a method that nothing but another group has had. */
+    void tryQueued(Channel channel, Letter letter) {
+        tryLetter(channel, letter);
+        if (!keepsUnreadable && letter.reply() == null) {
+            requireRecordOf(channel, letter);
+        }
+    }
+
     /** A message at one end of which is a dropped service would be taken for the returning one's. */
     void requireNoneOf(List<String> dropped, String end) {
         Shard shard = shard(end);

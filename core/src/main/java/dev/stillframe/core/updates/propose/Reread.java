@@ -132,7 +132,7 @@ final class Reread {
                 if (letter.wasTimer()) {
                     queued.tryKept(channel, letter);
                 } else {
-                    queued.tryLetter(channel, letter);
+                    queued.tryQueued(channel, letter);
                 }
             }));
         }

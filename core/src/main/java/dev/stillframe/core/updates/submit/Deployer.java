@@ -272,9 +272,10 @@ public final class Deployer {
     }
 
     private Checked check(byte[] jar, int spread, int version, Catalogs catalogs, List<String> past) {
+        String hash = Release.versionOf(jar);
+        boolean hasRun = past.contains(hash);
         try {
-            String hash = Release.versionOf(jar);
-            Program program = past.contains(hash)
+            Program program = hasRun && version >= Version.THIRD
                     ? catalogs.loadAccepted(jar, spread)
                     : node.host().load(jar, spread);
             if (version < Version.THIRD && program.declaresOwnersOfRows()) {
@@ -289,7 +290,11 @@ public final class Deployer {
             }
             return new Checked(new Release(program.name(), hash, spread), "");
         } catch (InvalidApplication e) {
-            return new Checked(null, String.valueOf(e.getMessage()));
+            boolean tooSoon = hasRun && version < Version.THIRD && e.isOverBudget();
+            return new Checked(
+                    null,
+                    e.getMessage()
+                            + (tooSoon ? "\nit has run before, so it can return after `stillframe upgrade`" : ""));
         }
     }
 

@@ -228,6 +228,24 @@ class UnrecordedTypesTest {
         assertThat(loaded).hasSize(jarsLoaded);
     }
 
+    @Test
+    void aQueuedMessageNeedsARecordBeforeTheUpgradeToo() throws InvalidApplication {
+        Placement writer = bank("int id");
+        Placement bare = placementOf(TestJars.compile("""
+                @Application(name = "bank", services = Bank.class) @Service(name = "bank") class Bank {}
+                """));
+        state.put(Deployment.key(), Deployment.of(null).with(writer.release()).toBytes());
+        PastReleases.retireFor(state, bare.release());
+        byte[] cents = shardOf(writer).service().method("pay").argument().toBytes(500);
+        new Channel("bank", "bank").post(state, new Letter("bank", "pay", cents, null, new byte[0], null), 0, 0, 0);
+
+        var reread = new Reread(
+                state, bare, placementOf(jarOf("int id", "Double")), Limits.DEFAULTS, new Regime(Version.THIRD - 1, 0));
+
+        assertThat(reread.advance()).isTrue();
+        assertThat(reread.verdict().obstacles()).singleElement().asString().contains("no record says which type");
+    }
+
     /** The group has only this jar, and only for the while. */
     private List<String> offer(byte[] jar, Letter letter, int clusterVersion) throws InvalidApplication {
         Placement next = placementOf(jar);
