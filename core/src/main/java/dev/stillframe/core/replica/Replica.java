@@ -111,6 +111,7 @@ public final class Replica {
         if (voter != null && node.topology().areSiblings(peer, node.self())) {
             node.timers().refresh();
             voter.replication.raft.arriving(node.topology().replicaOf(peer));
+            voter.replication.applier.transfer().arriving(node.topology().replicaOf(peer));
             node.timers().wakeIn(0);
         }
     }

@@ -50,13 +50,11 @@ final class Download {
     }
 
     /** Keeps the chunk if it is one of those. */
-    boolean accept(Message.Chunk chunk) {
+    void accept(Message.Chunk chunk) {
         int slot = chunk.index() % early.length;
-        if (chunk.index() < released || chunk.index() >= asked || early[slot] != null) {
-            return false;
+        if (chunk.index() >= released && chunk.index() < asked && early[slot] == null) {
+            early[slot] = chunk;
         }
-        early[slot] = chunk;
-        return true;
     }
 
     /** The next chunk in order, if it has come. The caller has it {@link #read}, and then calls {@link #hashedOne}. */

@@ -25,6 +25,9 @@ final class Fetcher {
     /** How often missing chunks are asked for within that time. */
     private static final int TRIES = 8;
 
+    /** A busy link puts that off for no longer than this, since a request may be lost, and the source's pin lapses. */
+    private static final long LONGEST_ARRIVAL_MICROS = Source.PIN_MICROS / 2;
+
     private final Settings settings;
     private final Host host;
     private final Transfer.Events events;
@@ -41,6 +44,9 @@ final class Fetcher {
     private long patienceMicros;
     private int silentTries;
     private long dueMicros;
+
+    /** When a chunk last came, or was asked for. */
+    private long activeMicros;
 
     Fetcher(Settings settings, Host host, Transfer.Events events) {
         this.settings = settings;
@@ -99,13 +105,24 @@ final class Fetcher {
 
     void arrived(int replica, Message.Chunk chunk) {
         Download current = download;
-        if (current == null || chunk.attempt() != attempt || replica != current.source || !current.accept(chunk)) {
+        if (current == null || chunk.attempt() != attempt || replica != current.source) {
             return;
         }
+        // A second copy is no silence: what is missing is on the link behind it, and to ask again would only add
+        // copies.
+        current.accept(chunk);
         progress(current);
         for (Message.Chunk next = current.release(); next != null; next = current.release()) {
             Message.Chunk released = next;
             host.bulkWorker().submit(() -> current.read(released), outcome -> hashed(current, outcome));
+        }
+    }
+
+    /** The batch is a chunk, or else the chunks wait behind it. */
+    void arriving(int replica) {
+        long now = host.monotonicMicros();
+        if (download != null && replica == download.source && now - activeMicros < LONGEST_ARRIVAL_MICROS) {
+            dueMicros = now + patienceMicros / TRIES;
         }
     }
 
@@ -143,7 +160,7 @@ final class Fetcher {
 
     private void progress(Download current) {
         silentTries = 0;
-        dueMicros = host.monotonicMicros() + patienceMicros / TRIES;
+        awaitChunks();
         current.askMore(index -> send(current.source, new Message.Want(attempt, index)));
     }
 
@@ -153,9 +170,14 @@ final class Fetcher {
             patienceMicros = Math.min(2 * patienceMicros, MAX_PATIENCE_MICROS);
             giveUp(current, "it has gone silent");
         } else {
-            dueMicros = host.monotonicMicros() + patienceMicros / TRIES;
+            awaitChunks();
             current.askAgain(index -> send(current.source, new Message.Want(attempt, index)));
         }
+    }
+
+    private void awaitChunks() {
+        activeMicros = host.monotonicMicros();
+        dueMicros = activeMicros + patienceMicros / TRIES;
     }
 
     private void giveUp(Download current, String reason) {

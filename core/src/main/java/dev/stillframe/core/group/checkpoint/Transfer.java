@@ -74,6 +74,11 @@ public final class Transfer {
         }
     }
 
+    /** Hears that one batch is still arriving from a peer. */
+    public void arriving(int replica) {
+        fetcher.arriving(replica);
+    }
+
     /** Runs the timers, and returns the microseconds until the next, or {@link Long#MAX_VALUE} if there is none. */
     public long turn() {
         return Math.min(source.turn(), fetcher.turn());

@@ -37,6 +37,11 @@ class TransferTest {
     private UnaryOperator<byte[]> tamper = bytes -> bytes;
     private int lossPercent;
     private long delayMicros;
+
+    /** Of the one link on which all messages to the receiver queue, or 0 for no bound. */
+    private int megabitsPerSecond;
+
+    private long linkFreeMicros;
     private long nowMicros = 1;
 
     @Test
@@ -68,6 +73,34 @@ class TransferTest {
         delayMicros = 1_500_000;
         Checkpoint served = peers.get(2).serve(10);
         fetch(10, -1);
+        assertSame(receiver.received, served);
+    }
+
+    /** The round trip is longer than the first wait, so the first chunks and the last are asked for twice. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 8, 20, 50})
+    void aNarrowLinkIsNotFilledWithCopies(int megabits) {
+        megabitsPerSecond = megabits;
+        delayMicros = 70_000;
+        Checkpoint served = peers.get(1).serve(10);
+        fetch(10, -1);
+
+        assertSame(receiver.received, served);
+        assertThat(peers.get(1).chunksSent)
+                .isLessThanOrEqualTo(Manifest.of(served).chunks() + 2 * Transfer.WINDOW);
+    }
+
+    @Test
+    void aSourceThatSendsOnlyOtherBytesIsGivenUp() {
+        peers.get(1).serve(10);
+        Checkpoint served = peers.get(2).serve(11);
+        receiver.transfer.fetch(10, -1);
+        runUntil(() -> peers.get(1).chunksSent > 0);
+        peers.get(1).down = true;
+        runUntil(() -> {
+            receiver.transfer.arriving(1);
+            return receiver.received != null;
+        });
         assertSame(receiver.received, served);
     }
 
@@ -221,13 +254,30 @@ class TransferTest {
                     malformed++;
                 }
             }
+            network.stream()
+                    .filter(packet -> packet.to() == index && isReportedAsArriving(packet))
+                    .forEach(packet -> transfer.arriving(packet.from()));
             transfer.turn();
+        }
+
+        /** As on a real link, that begins after 50 ms. */
+        private boolean isReportedAsArriving(Packet packet) {
+            return nowMicros >= packet.dueMicros() - microsOnLink(packet.bytes()) + 50_000;
+        }
+
+        private long microsOnLink(byte[] bytes) {
+            return megabitsPerSecond == 0 ? 0 : 8L * bytes.length / megabitsPerSecond;
         }
 
         @Override
         public void send(int replica, Encoder message) {
             chunksSent += Message.decode(new Decoder(message.toBytes())) instanceof Message.Chunk ? 1 : 0;
             byte[] bytes = tamper.apply(message.toBytes());
+            if (megabitsPerSecond > 0 && replica == receiver.index) {
+                linkFreeMicros = Math.max(linkFreeMicros, nowMicros) + microsOnLink(bytes);
+                network.add(new Packet(linkFreeMicros + delayMicros, index, replica, bytes));
+                return;
+            }
             do {
                 long jitterMicros = lossPercent == 0 ? 0 : random.nextLong(300_000);
                 if (random.nextInt(100) >= lossPercent) {
