@@ -9,5 +9,7 @@
 - **Test.** `StrainedFollowerTest.aBlockThatCannotArriveInTimeIsNotSentAndItsFollowerBeginsAgain`, which failed without the fix, and
   `aBlockComesWholeFromItsPiecesThoughAReplicaDies`. The script is `follower-stuck-on-slow-peer`.
 - **What remains.** A row is never cut, so one whose JSON alone takes over 4.5 s on the link still stops a follower. Nodes of 0.2.0 send and take whole blocks.
+  The tester of the unscripted remainders (a model) showed it with `follower-stuck-on-one-row`. It outlasts the fix of [bug 311](bug-311-pages-swamp-slow-peer.md), since each new
+  request sends the row again. To cut rows would change what nodes exchange, and was not tried.
 - **Cost.** A round trip for each piece: at 100 ms, a block of over 12 MiB makes its follower begin again. `AskExport` and `Exported` end in a new number, which 0.2.0
   does not read.
