@@ -49,8 +49,15 @@ final class KeyCommand {
             if (services != null && services.isEmpty()) {
                 throw new ClusterException("--services names no service. Leave it out to allow them all");
             }
-            Output.key(ClientKeys.add(
-                    cluster.open(), name, admin, proofs, readsOnly, services == null ? List.of() : services, tables));
+            ClientKeys.add(
+                    cluster.open(),
+                    name,
+                    admin,
+                    proofs,
+                    readsOnly,
+                    services == null ? List.of() : services,
+                    tables,
+                    Output::key);
             System.err.println(NEXT_STEP);
         }
     }

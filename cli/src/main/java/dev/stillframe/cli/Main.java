@@ -77,7 +77,12 @@ public final class Main {
         command.setOut(command.getOut()).setErr(command.getErr());
         System.setOut(PlainText.around(System.out));
         System.setErr(PlainText.around(System.err));
-        System.exit(execute(command, arguments));
+        int status = execute(command, arguments);
+        if (status == CommandLine.ExitCode.OK && System.out.checkError()) {
+            System.err.println("stillframe: the command succeeded, but its output could not be written out");
+            status = CommandLine.ExitCode.SOFTWARE;
+        }
+        System.exit(status);
     }
 
     private static int execute(CommandLine command, String[] arguments) {

@@ -8,7 +8,7 @@ final class Output {
 
     static void key(String key) {
         System.out.println(key);
-        requireWritten("the key was made, but could not be written out, and cannot be shown again");
+        requireWritten("the key could not be written out, so nothing was changed");
     }
 
     static void answer(byte[] json) {

@@ -21,7 +21,7 @@ final class RotateCommand {
         if (finish) {
             ClientKeys.finishRotation(cluster.open(), name);
         } else {
-            Output.key(ClientKeys.rotate(cluster.open(), name));
+            ClientKeys.rotate(cluster.open(), name, Output::key);
         }
         System.err.println(KeyCommand.NEXT_STEP);
     }

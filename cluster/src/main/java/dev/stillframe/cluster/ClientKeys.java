@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Adds, rotates and revokes client keys. It edits the cluster file's text, so that the operator's comments stay. */
@@ -20,9 +21,10 @@ public final class ClientKeys {
             boolean proofs,
             boolean readsOnly,
             List<String> services) {
-        return add(folder, name, admin, proofs, readsOnly, services, false);
+        return add(folder, name, admin, proofs, readsOnly, services, false, _ -> {});
     }
 
+    /** @param show is given the new key first. If it throws, nothing changes */
     public static String add(
             ClusterFolder folder,
             String name,
@@ -30,7 +32,8 @@ public final class ClientKeys {
             boolean proofs,
             boolean readsOnly,
             List<String> services,
-            boolean tables) {
+            boolean tables,
+            Consumer<String> show) {
         requireName(name);
         services.forEach(ClientKeys::requireName);
         if (admin && (readsOnly || !services.isEmpty())) {
@@ -42,7 +45,10 @@ public final class ClientKeys {
         }
         String secret = Keys.newBearerKey();
         var key = new ClientKey(name, ClientKey.hash(secret), admin, proofs, readsOnly, services, tables);
-        ClusterFileText.edit(folder, text -> text + ClusterFileText.of(key));
+        ClusterFileText.edit(folder, text -> {
+            show.accept(secret);
+            return text + ClusterFileText.of(key);
+        });
         return secret;
     }
 
@@ -58,8 +64,12 @@ public final class ClientKeys {
         ClusterFileText.replaceTable(folder, revoked.sha256(), "");
     }
 
-    /** Gives a key a second secret, and returns it. Its name stays, so a retry is recognised under either. */
-    public static String rotate(ClusterFolder folder, String name) {
+    /**
+     * Gives a key a second secret. Its name stays, so a retry is recognised under either.
+     *
+     * @param show is given the secret first. If it throws, nothing changes
+     */
+    public static void rotate(ClusterFolder folder, String name, Consumer<String> show) {
         Rotation.requireVersion(folder);
         String secret = Keys.newBearerKey();
         ClusterFileText.edit(folder, text -> {
@@ -69,15 +79,16 @@ public final class ClientKeys {
                         + " rotate key " + name + " --finish`");
             }
             byte[] old = keys.getFirst().sha256();
-            ownFiles(folder)
-                    .filter(file -> holds(file, old))
-                    .forEach(file -> PrivateFile.write(successorOf(file), secret));
             String lines = ClusterFileText.quoted("sha256", HexFormat.of().formatHex(ClientKey.hash(secret)))
                     + ClusterFileText.quoted(
                             ClusterFile.OLD_HASH, HexFormat.of().formatHex(old));
-            return replaceLine(text, old, lines);
+            String changed = replaceLine(text, old, lines);
+            show.accept(secret);
+            ownFiles(folder)
+                    .filter(file -> holds(file, old))
+                    .forEach(file -> PrivateFile.write(successorOf(file), secret));
+            return changed;
         });
-        return secret;
     }
 
     /** Ends the older of a key's two secrets. If the folder's own file held it, that gets the newer. */

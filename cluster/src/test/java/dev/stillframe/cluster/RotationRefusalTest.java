@@ -14,7 +14,8 @@ class RotationRefusalTest {
                 ClusterPlan.loopback(1, 1, 7000).create(dir), text -> text.replace("version = 3", "version = 2"));
         ClusterFolder folder = ClusterFolder.open(dir);
 
-        assertThatThrownBy(() -> ClientKeys.rotate(folder, "client")).hasMessageContaining("stillframe upgrade");
+        assertThatThrownBy(() -> ClientKeys.rotate(folder, "client", _ -> {}))
+                .hasMessageContaining("stillframe upgrade");
         assertThatThrownBy(() -> new Rotation(folder, new Watch(Duration.ZERO, _ -> {})))
                 .hasMessageContaining("stillframe upgrade");
     }

@@ -48,7 +48,7 @@ class UnfinishedRotationsTest {
 
     @Test
     void thoseThatWaitForClientsAreNamed() {
-        ClientKeys.rotate(folder, "client");
+        ClientKeys.rotate(folder, "client", _ -> {});
         folder = ClusterFolder.open(folder.path());
         PrivateFile.write(folder.path().resolve(Rotation.NEXT_AUTHORITY), "");
 

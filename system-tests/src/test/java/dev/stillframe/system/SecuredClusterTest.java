@@ -120,7 +120,9 @@ class SecuredClusterTest {
         };
         String[] follower = {
             "Authorization",
-            "Bearer " + ClientKeys.add(ClusterFolder.open(path), "follower", false, false, true, List.of("cell"), true)
+            "Bearer "
+                    + ClientKeys.add(
+                            ClusterFolder.open(path), "follower", false, false, true, List.of("cell"), true, _ -> {})
         };
         String table = "/v1/tables/cell/values/";
         eventually(
@@ -202,7 +204,7 @@ class SecuredClusterTest {
                 """), 1);
         List<String> services = List.of("desk", "cell-0");
         String key = ClientKeys.add(
-                ClusterFolder.open(cluster.folder().path()), "desk", false, false, false, services, true);
+                ClusterFolder.open(cluster.folder().path()), "desk", false, false, false, services, true, _ -> {});
         String[] desk = {"Authorization", "Bearer " + key};
 
         for (int node = 0; node < 3; node++) {
