@@ -16,12 +16,14 @@ final class RequestDecoder extends HttpRequestDecoder {
     private static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int MAX_CHUNK_BYTES = 64 << 10;
     private static final int GRACE_S = 10;
-    private static final int MIN_BYTES_PER_S = 64 << 10;
+
+    /** The slowest link that the clients allow for. */
+    private static final int MIN_BYTES_PER_S = 8_000;
 
     static final Reply TOO_SLOW = Reply.failure(
             408,
             Code.BAD_REQUEST,
-            "the request came too slowly: it may take " + GRACE_S + " s, and 1 s more for each 64 KiB");
+            "the request came too slowly: it may take " + GRACE_S + " s, and 1 s more for each 8 KB");
 
     private boolean midRequest;
     private long bytes;

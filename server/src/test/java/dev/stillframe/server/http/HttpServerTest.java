@@ -188,6 +188,21 @@ class HttpServerTest {
     }
 
     @Test
+    void anUploadHasAsLongAsTheClientsAllowForItAndNoLonger() {
+        String begun = post("/echo", "<1>") + post("/echo", "x".repeat(40_000) + "<2>");
+        var slow = new Client().send(begun.replace("<2>", ""));
+        var stalled = new Client().send(begun.replace("<2>", ""));
+        List.of(slow, stalled).forEach(client -> client.await("<1>"));
+        IntStream.range(0, 100).forEach(_ -> transport.loop().runNow());
+
+        IntStream.range(0, 12).forEach(_ -> server.sweep());
+        assertThat(slow.send("<2>").await("<2>")).doesNotContain("408");
+
+        IntStream.range(0, 4).forEach(_ -> server.sweep());
+        assertThat(stalled.awaitClose()).contains("408", "too slowly");
+    }
+
+    @Test
     void aBlankLineAfterABodyBeginsNoRequest() {
         var client = new Client().send(post("/echo", "<1>") + "\r\n");
         client.await("<1>");
