@@ -4,14 +4,19 @@ import type { Node, Nodes } from "./nodes.js";
 import type { Pace } from "./pace.js";
 import type { Answered, Attempt, Token } from "./transport.js";
 
+export const DEFAULT_DEADLINE_MS = 10_000;
+/** Half the time for which a cluster keeps idempotency keys by default. A later retry could run an update twice. */
+export const MAX_DEADLINE_MS = 300_000;
 /** How long the first attempt may take. It doubles whenever that proves too short. */
 const FIRST_PATIENCE_MS = 1_000;
 /** The most that a cluster allows by default. */
 const MAX_PATIENCE_MS = 5_000;
 /** A request gets more for its upload, as over a link this slow. A node's time begins only once it has all of it. */
-const SLOWEST_BYTES_PER_MS = 8;
+export const SLOWEST_BYTES_PER_MS = 8;
 /** A retry with less time than this would only get a healthy node blamed. */
 const MIN_RETRY_MS = 20;
+/** A busy node needs this long to refuse an update. A shorter attempt would turn its last refusal into a doubt. */
+const MIN_BUSY_RETRY_MS = 250;
 /** An attempt that takes this long to fail has stalled. */
 const STALL_MS = FIRST_PATIENCE_MS / 2;
 const FIRST_PAUSE_MS = 4;
@@ -40,6 +45,7 @@ interface Ended {
 /** Takes one read or update through as many attempts as its deadline allows. Only an update has a key. */
 export async function call(sender: Sender, idempotencyKey: string | undefined, deadlineMs: number): Promise<Answered> {
   const end = performance.now() + deadlineMs;
+  const minBusyRetryMs = Math.max(MIN_RETRY_MS, Math.min(deadlineMs / 4, MIN_BUSY_RETRY_MS));
   let patienceMs = sender.patient ? MAX_PATIENCE_MS : FIRST_PATIENCE_MS;
   let pauseMs = FIRST_PAUSE_MS;
   // Whether an attempt may have run, or may still. Only the service's own verdict can undo that.
@@ -71,9 +77,12 @@ export async function call(sender: Sender, idempotencyKey: string | undefined, d
     if (attempt.code === "deadline" || attempt.code === "outcome_unknown") {
       patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS + Math.floor(sender.requestBytes / SLOWEST_BYTES_PER_MS));
     }
+    const shortOfTime = attempt.code === "overloaded" || attempt.code === "deadline";
+    const busy = shortOfTime && attempt.kind === "refused";
+    const minRetryMs = busy && idempotencyKey !== undefined && !inDoubt ? minBusyRetryMs : MIN_RETRY_MS;
     // Where the cluster is short of time, a retry also waits for the client's pace.
     do {
-      const spareMs = end - performance.now() - MIN_RETRY_MS;
+      const spareMs = end - performance.now() - minRetryMs;
       if (spareMs <= 0 || !WORTH_RETRYING.includes(attempt.code)) {
         const reason = attempt.kind === "lost" ? `${node.url}: ${attempt.message}` : attempt.message;
         const last = new CallError(attempt.code, reason, idempotencyKey);
@@ -82,7 +91,7 @@ export async function call(sender: Sender, idempotencyKey: string | undefined, d
       // A random while, so that clients do not return in step.
       await sleep(Math.min(spareMs, (pauseMs * (1 + Math.random())) / 2));
       pauseMs = Math.min(2 * pauseMs, MAX_PAUSE_MS);
-    } while ((attempt.code === "overloaded" || attempt.code === "deadline") && !sender.pace.spend());
+    } while (shortOfTime && !sender.pace.spend());
   }
 }
 

@@ -1,5 +1,5 @@
 import { randomInt, randomUUID } from "node:crypto";
-import { call, type Sender } from "./call.js";
+import { call, DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS, type Sender } from "./call.js";
 import { Discovery, nodeUrl } from "./discovery.js";
 import { Follower } from "./follower.js";
 import { stringify } from "./json.js";
@@ -8,9 +8,6 @@ import { Nodes } from "./nodes.js";
 import { Pace } from "./pace.js";
 import { type Answered, type Token, Transport } from "./transport.js";
 
-const DEFAULT_DEADLINE_MS = 10_000;
-/** Half the time for which a cluster keeps idempotency keys by default. A later retry could run an update twice. */
-const MAX_DEADLINE_MS = 300_000;
 /** What a header would alter, and what looks like the escape of that. Either would make different keys one. */
 const ALTERED_IN_A_HEADER = /^ +| +$|[^ -~]+|%(?=[0-9A-F]{2})/g;
 /** Under such a key, a shard refuses rows that are not its own. */
@@ -122,9 +119,14 @@ export class StillframeClient {
   load(service: string, method: string, rows: Iterable<unknown> | AsyncIterable<unknown>): Promise<number> {
     return new BulkLoad(
       service,
-      (json) => this.#call(["read", service, method], json, {}, {}),
-      (target, json) =>
-        this.#call(["update", target, method], json, {}, { "Idempotency-Key": LOAD_KEY_PREFIX + randomUUID() }),
+      (json, deadlineMs) => this.#call(["read", service, method], json, { deadlineMs }, {}),
+      (target, json, deadlineMs) =>
+        this.#call(
+          ["update", target, method],
+          json,
+          { deadlineMs },
+          { "Idempotency-Key": LOAD_KEY_PREFIX + randomUUID() },
+        ),
     ).run(rows);
   }
 

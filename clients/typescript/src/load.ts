@@ -1,6 +1,7 @@
 // Sends rows to their shards, a batch at a time. Only a node knows the type of their shard key, so a batch goes to the
 // whole service first as a read, which can change nothing, and whose refusal names each row's shard.
 import { setTimeout as sleep } from "node:timers/promises";
+import { DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS, SLOWEST_BYTES_PER_MS } from "./call.js";
 import { CallError } from "./error.js";
 import { stringify } from "./json.js";
 
@@ -12,12 +13,12 @@ const PAUSE_MS = 100;
 const SHARDS = /the shards of its rows are \[([\d,]*)]$/;
 
 /** Calls the method of a service or shard, with an argument that is JSON already. */
-type Update = (target: string, json: string) => Promise<unknown>;
+type Update = (target: string, json: string, deadlineMs: number) => Promise<unknown>;
 
 export class BulkLoad {
   constructor(
     private readonly service: string,
-    private readonly read: (json: string) => Promise<unknown>,
+    private readonly read: (json: string, deadlineMs: number) => Promise<unknown>,
     private readonly update: Update,
   ) {}
 
@@ -44,13 +45,22 @@ export class BulkLoad {
   }
 
   async #send(batch: string[], tries: number): Promise<void> {
-    const parts = [...(await this.#split(batch))];
+    let atOnce = SHARDS_AT_ONCE;
+    const byShard = await this.#split(batch, DEFAULT_DEADLINE_MS).catch((error) => {
+      if (!(error instanceof CallError && error.code === "deadline")) {
+        throw error;
+      }
+      // The link may be slow. Uploads that shared it would each be slower than is allowed for.
+      atOnce = 1;
+      return this.#split(batch, deadlineMsFor(batch));
+    });
+    const parts = [...byShard];
     const sender = async () => {
       for (let part = parts.pop(); part; part = parts.pop()) {
         await this.#sendTo(...part, tries);
       }
     };
-    for (const ended of await Promise.allSettled(Array.from({ length: SHARDS_AT_ONCE }, sender))) {
+    for (const ended of await Promise.allSettled(Array.from({ length: atOnce }, sender))) {
       if (ended.status === "rejected") {
         throw ended.reason;
       }
@@ -58,8 +68,8 @@ export class BulkLoad {
   }
 
   /** By the name of their shard. */
-  async #split(batch: string[]): Promise<Map<string, string[]>> {
-    const listed = await this.#shardsOf(batch);
+  async #split(batch: string[], deadlineMs: number): Promise<Map<string, string[]>> {
+    const listed = await this.#shardsOf(batch, deadlineMs);
     if (listed === "") {
       return new Map([[this.service, batch]]);
     }
@@ -77,9 +87,9 @@ export class BulkLoad {
   }
 
   /** No service can choose the text of a `not_found`. The list is empty if the service has no shards. */
-  async #shardsOf(batch: string[]): Promise<string> {
+  async #shardsOf(batch: string[], deadlineMs: number): Promise<string> {
     try {
-      await this.read(`[${batch}]`);
+      await this.read(`[${batch}]`, deadlineMs);
     } catch (error) {
       const shards = isNotFound(error) ? SHARDS.exec(error.reason)?.[1] : undefined;
       if (shards === undefined) {
@@ -93,7 +103,7 @@ export class BulkLoad {
   /** After a resharding the shard is gone, or the rows are not all its own. Nothing has changed, so they are sorted anew. */
   async #sendTo(shard: string, rows: string[], tries: number): Promise<void> {
     try {
-      await this.update(shard, `[${rows}]`);
+      await this.update(shard, `[${rows}]`, deadlineMsFor(rows));
     } catch (error) {
       if (tries === MOST_TRIES || !isNotFound(error)) {
         throw error;
@@ -102,6 +112,12 @@ export class BulkLoad {
       await this.#send(rows, tries + 1);
     }
   }
+}
+
+/** With time for the slowest link. The attempts that prove too short take up to twice as long as the upload. */
+function deadlineMsFor(rows: string[]): number {
+  const uploadMs = Buffer.byteLength(`[${rows}]`) / SLOWEST_BYTES_PER_MS;
+  return Math.min(DEFAULT_DEADLINE_MS + 3 * uploadMs, MAX_DEADLINE_MS);
 }
 
 function isNotFound(error: unknown): error is CallError {

@@ -299,3 +299,11 @@ test("a follower waits as long as a node works on its request", async (t) => {
   await clientOf(node).follow("stock", "items").next();
   assert.equal(node.header("stillframe-deadline-ms")[0], "4500");
 });
+
+for (const code of ["overloaded", "deadline"]) {
+  test(`a busy node's ${code} is not put in doubt by a hasty attempt`, async (t) => {
+    const node = await mockNode(t, [(response) => setTimeout(refuse(code), 760, response), freeze]);
+    await assert.rejects(clientOf(node).update("cell-0", "put", 1, { deadlineMs: 1_000 }));
+    assert.ok(node.seen.length < 2);
+  });
+}

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import { StillframeClient } from "../src/index.js";
+import { setImmediate } from "node:timers/promises";
+import { CallError, StillframeClient } from "../src/index.js";
+import { BulkLoad } from "../src/load.js";
 import { answer, mockNode, refuse, type Step, verdict } from "./mock.js";
 
 const DONE = answer(1, "null");
@@ -56,4 +58,28 @@ test("a load takes no constructor's error, and no short list, for the shards of 
 test("a load does not send again under a new key what may have been stored", async (t) => {
   const script = [shards("0"), refuse("outcome_unknown"), refuse("not_found"), shards("1"), DONE];
   await assert.rejects(load(t, script, [1]), { code: "outcome_unknown" });
+});
+
+test("a load's update has time for its upload", async (t) => {
+  const late = refuse("deadline");
+  const node = await mockNode(t, [shards(""), late, late, late, late, DONE]);
+  await new StillframeClient({ nodes: [node.url] }).load("books", "load", ["x".repeat(500_000)]);
+  assert.equal(node.header("stillframe-deadline-ms").at(-1), "14400");
+});
+
+test("a batch whose read came too late is read again with more time, and sent a shard at a time", async () => {
+  const deadlines: (number | undefined)[] = [];
+  let underWay = 0;
+  const read = async (_: string, deadlineMs?: number) => {
+    throw deadlines.push(deadlineMs) === 1
+      ? new CallError("deadline", "no answer", undefined)
+      : new CallError("not_found", "the shards of its rows are [0,1]", undefined);
+  };
+  const update = async () => {
+    assert.equal(++underWay, 1);
+    await setImmediate();
+    underWay--;
+  };
+  assert.equal(await new BulkLoad("books", read, update).run(Array(2).fill("x".repeat(200_000))), 2);
+  assert.ok(Number(deadlines[1]) > 150_000);
 });

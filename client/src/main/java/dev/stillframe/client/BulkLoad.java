@@ -2,7 +2,9 @@ package dev.stillframe.client;
 
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +16,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,11 +32,11 @@ final class BulkLoad {
     private static final Pattern SHARDS = Pattern.compile("the shards of its rows are \\[([\\d,]*)]$");
 
     private final String service;
-    private final Consumer<List<RawValue>> read;
+    private final BiConsumer<List<RawValue>, Options> read;
     private final BiConsumer<String, List<RawValue>> update;
 
     /** {@code update} calls the method of a service or shard. */
-    BulkLoad(String service, Consumer<List<RawValue>> read, BiConsumer<String, List<RawValue>> update) {
+    BulkLoad(String service, BiConsumer<List<RawValue>, Options> read, BiConsumer<String, List<RawValue>> update) {
         this.service = service;
         this.read = read;
         this.update = update;
@@ -44,6 +45,13 @@ final class BulkLoad {
     /** Under such a key, a shard refuses rows that are not its own. */
     static String newKey() {
         return "stillframe-load-" + UUID.randomUUID();
+    }
+
+    /** With time for the slowest link. The attempts that prove too short take up to twice as long as the upload. */
+    static Options optionsFor(List<RawValue> rows) {
+        Duration deadline =
+                Options.DEFAULT.deadline().plusMillis(3L * Json.write(rows).length / Call.SLOWEST_BYTES_PER_MS);
+        return Options.DEFAULT.withDeadline(Collections.min(List.of(deadline, Options.MAX_DEADLINE)));
     }
 
     long run(Iterator<?> rows) {
@@ -67,12 +75,23 @@ final class BulkLoad {
     }
 
     private void send(List<RawValue> batch, int tries) {
+        Map<String, List<RawValue>> byShard;
+        int atOnce = SHARDS_AT_ONCE;
+        try {
+            byShard = split(batch, Options.DEFAULT);
+        } catch (CallException e) {
+            if (e.code() != Code.DEADLINE) {
+                throw e;
+            }
+            // The link may be slow. Uploads that shared it would each be slower than is allowed for.
+            byShard = split(batch, optionsFor(batch));
+            atOnce = 1;
+        }
         List<CompletableFuture<Void>> parts = new ArrayList<>();
         try (ExecutorService threads =
-                Executors.newFixedThreadPool(SHARDS_AT_ONCE, Thread.ofVirtual().factory())) {
-            split(batch)
-                    .forEach((shard, rows) ->
-                            parts.add(CompletableFuture.runAsync(() -> sendTo(shard, rows, tries), threads)));
+                Executors.newFixedThreadPool(atOnce, Thread.ofVirtual().factory())) {
+            byShard.forEach(
+                    (shard, rows) -> parts.add(CompletableFuture.runAsync(() -> sendTo(shard, rows, tries), threads)));
         }
         try {
             parts.forEach(CompletableFuture::join);
@@ -82,8 +101,8 @@ final class BulkLoad {
     }
 
     /** By the name of their shard. */
-    private Map<String, List<RawValue>> split(List<RawValue> batch) {
-        String listed = shardsOf(batch);
+    private Map<String, List<RawValue>> split(List<RawValue> batch, Options options) {
+        String listed = shardsOf(batch, options);
         if (listed.isEmpty()) {
             return Map.of(service, batch);
         }
@@ -100,9 +119,9 @@ final class BulkLoad {
     }
 
     /** No service can choose the text of a {@code not_found}. The list is empty if the service has no shards. */
-    private String shardsOf(List<RawValue> batch) {
+    private String shardsOf(List<RawValue> batch, Options options) {
         try {
-            read.accept(batch);
+            read.accept(batch, options);
         } catch (CallException e) {
             Matcher shards = SHARDS.matcher(e.reason());
             if (e.code() != Code.NOT_FOUND || !shards.find()) {

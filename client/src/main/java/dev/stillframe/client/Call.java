@@ -16,10 +16,13 @@ final class Call {
     private static final long MAX_PATIENCE_MS = 5_000;
 
     /** A request gets more for its upload, as over a link this slow. A node's time begins only once it has all of it. */
-    private static final long SLOWEST_BYTES_PER_MS = 8;
+    static final long SLOWEST_BYTES_PER_MS = 8;
 
     /** A retry with less time than this would only get a healthy node blamed. */
     private static final long MIN_RETRY_MS = 20;
+
+    /** A busy node needs this long to refuse an update. A shorter attempt would turn its last refusal into a doubt. */
+    private static final long MIN_BUSY_RETRY_MS = 250;
 
     /** An attempt that takes this long to fail has stalled. */
     private static final long STALL_MS = FIRST_PATIENCE_MS / 2;
@@ -44,6 +47,7 @@ final class Call {
     private final Sender sender;
     private final @Nullable String idempotencyKey;
     private final long deadlineNanos;
+    private final long minBusyRetryMs;
     private final List<Nodes.Node> stalledOn = new ArrayList<>();
     private Nodes.@Nullable Node lastTried;
     private long patienceMs = FIRST_PATIENCE_MS;
@@ -60,6 +64,7 @@ final class Call {
         this.sender = sender;
         this.idempotencyKey = idempotencyKey;
         this.deadlineNanos = System.nanoTime() + deadline.toNanos();
+        this.minBusyRetryMs = Math.clamp(deadline.toMillis() / 4, MIN_RETRY_MS, MIN_BUSY_RETRY_MS);
     }
 
     /** A node goes on with a request for a table that its client has given up, so to ask again would only add to its work. */
@@ -92,7 +97,7 @@ final class Call {
             if (failure.code() == Code.DEADLINE || failure.code() == Code.OUTCOME_UNKNOWN) {
                 patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS + sender.requestBytes() / SLOWEST_BYTES_PER_MS);
             }
-            if (!failure.code().isWorthRetrying() || !backOff(failure.code())) {
+            if (!failure.code().isWorthRetrying() || !backOff(failure.code(), minRetryMsAfter(ended.attempt()))) {
                 throw exception(failure);
             }
         }
@@ -160,10 +165,16 @@ final class Call {
                 false);
     }
 
+    private long minRetryMsAfter(Attempt last) {
+        boolean busy = last instanceof Attempt.Refused refused
+                && (refused.code() == Code.OVERLOADED || refused.code() == Code.DEADLINE);
+        return busy && idempotencyKey != null && !inDoubt ? minBusyRetryMs : MIN_RETRY_MS;
+    }
+
     /** Returns whether to try again. Where the cluster is short of time, a retry also waits for the client's pace. */
-    private boolean backOff(Code code) {
+    private boolean backOff(Code code, long minRetryMs) {
         do {
-            if (!pause()) {
+            if (!pause(minRetryMs)) {
                 return false;
             }
         } while ((code == Code.OVERLOADED || code == Code.DEADLINE) && !pace.spend());
@@ -171,8 +182,8 @@ final class Call {
     }
 
     /** Waits a random while, so that clients do not return in step. Returns whether any time is left. */
-    private boolean pause() {
-        long spareMs = remainingMs() - MIN_RETRY_MS;
+    private boolean pause(long minRetryMs) {
+        long spareMs = remainingMs() - minRetryMs;
         if (spareMs <= 0) {
             return false;
         }

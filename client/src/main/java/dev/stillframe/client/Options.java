@@ -20,7 +20,7 @@ public record Options(
         @Nullable String traceparent) {
 
     /** Half the time for which a cluster keeps idempotency keys by default. A later retry could run an update twice. */
-    private static final Duration MAX_DEADLINE = Duration.ofMinutes(5);
+    static final Duration MAX_DEADLINE = Duration.ofMinutes(5);
 
     public static final Options DEFAULT =
             new Options(Duration.ofSeconds(10), Consistency.FRAME, null, false, false, null);

@@ -96,9 +96,13 @@ public final class StillframeClient implements AutoCloseable {
     public long load(String service, String method, Stream<?> rows) {
         return new BulkLoad(
                         service,
-                        batch -> call(false, service, method, batch, Options.DEFAULT),
+                        (batch, options) -> call(false, service, method, batch, options),
                         (target, batch) -> call(
-                                true, target, method, batch, Options.DEFAULT.withIdempotencyKey(BulkLoad.newKey())))
+                                true,
+                                target,
+                                method,
+                                batch,
+                                BulkLoad.optionsFor(batch).withIdempotencyKey(BulkLoad.newKey())))
                 .run(rows.iterator());
     }
 

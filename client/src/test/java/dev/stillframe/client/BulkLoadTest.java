@@ -6,20 +6,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 class BulkLoadTest {
     private final Queue<CallException> toReads = new ArrayDeque<>();
     private final Queue<CallException> toUpdates = new ArrayDeque<>();
+    private final List<Long> readDeadlines = new CopyOnWriteArrayList<>();
+    private final Set<Thread> senders = ConcurrentHashMap.newKeySet();
     private final List<String> updates = new CopyOnWriteArrayList<>();
 
     private final BulkLoad load = new BulkLoad(
             "books",
-            _ -> {
+            (_, options) -> {
+                readDeadlines.add(options.deadline().toSeconds());
                 throw toReads.remove();
             },
             (shard, rows) -> {
+                senders.add(Thread.currentThread());
                 updates.add(
                         shard + " " + rows.stream().map(row -> row.rawValue()).toList());
                 if (!toUpdates.isEmpty()) {
@@ -61,6 +67,17 @@ class BulkLoadTest {
 
         assertThatThrownBy(() -> load.run(List.of(1).iterator())).hasMessageStartingWith("outcome_unknown");
         assertThat(updates).hasSize(1);
+    }
+
+    @Test
+    void aBatchWhoseReadCameTooLateIsReadAgainWithMoreTimeAndSentAShardAtATime() {
+        toReads.addAll(List.of(shards(Code.DEADLINE, ""), shards(Code.NOT_FOUND, "0,1")));
+
+        load.run(List.of("x".repeat(200_000), "y".repeat(200_000)).iterator());
+
+        assertThat(readDeadlines).containsExactly(10L, 160L);
+        assertThat(updates).hasSize(2);
+        assertThat(senders).hasSize(1);
     }
 
     private static CallException shards(Code code, String list) {

@@ -423,6 +423,27 @@ class StillframeClientTest {
     }
 
     @Test
+    void aLoadsUpdateHasTimeForItsUpload() throws IOException {
+        Step late = refuse("deadline");
+        MockNode node =
+                node(refuse("not_found", "the shards of its rows are []"), late, late, late, late, answer(1, "7"));
+        client(node.url()).load("books", "load", List.of("x".repeat(500_000)));
+        assertThat(node.seen.getLast().header("Stillframe-Deadline-Ms")).isEqualTo("14400");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"overloaded", "deadline"})
+    void aBusyNodesRefusalIsNotPutInDoubtByAHastyAttempt(String code) throws IOException {
+        Step lateRefusal = exchange -> {
+            Thread.sleep(750);
+            refuse(code).run(exchange);
+        };
+        MockNode node = node(lateRefusal, FREEZE);
+        failedUpdate(client(node.url()), Options.DEFAULT.withDeadline(Duration.ofSeconds(1)));
+        assertThat(node.seen).hasSizeLessThan(2);
+    }
+
+    @Test
     void aKeyWithHalfASurrogatePairIsRefused() {
         assertThatThrownBy(() -> Options.DEFAULT.withIdempotencyKey("cut-\ud83d"))
                 .hasMessageContaining("half a surrogate pair");
