@@ -27,5 +27,14 @@ Both cases of `ResentTriageTest`, seen to fail without the fix.
 
 ## Cost
 
-Such a command waits for the new leader. As before, its count is that of one copy: the earlier if its reply comes, or else the later,
-which leaves out what the earlier took.
+Such a command waits for the new leader.
+
+## A lost reply
+
+The tester of the unscripted remainders (a model) froze the leader between its commit and its reply. `timers cancel ID` cancelled the timer, and
+then said `no timer 3 waits`, since the count was that of the second copy alone.
+
+`Submissions` now gives a count only if it is whole: no earlier copy can have run, or the only one has replied and the last took nothing.
+Otherwise the command ends as `outcome_unknown`, also where the earlier copy never ran. Lists are given as before.
+
+`ResentTriageTest.aCountThatMayLackAnEarlierCopysIsNotGiven` was seen to fail without this. `resent-cancel-denies-itself` passes, also with `CONTROL=1`.

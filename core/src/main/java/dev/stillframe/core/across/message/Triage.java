@@ -2,6 +2,9 @@ package dev.stillframe.core.across.message;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Response;
+import java.nio.charset.StandardCharsets;
 
 /**
  * What an operator asks of one group about its messages.
@@ -25,6 +28,16 @@ public record Triage(Verb verb, String name) {
 
     public static Triage read(Decoder in) {
         return new Triage(in.oneOf(Verb.values()), in.string());
+    }
+
+    /** Whether a reply says that nothing was left to take. Each begins with its count. */
+    public static boolean tookNone(Response reply) {
+        return reply instanceof Answer answer
+                && new String(answer.json(), StandardCharsets.UTF_8).startsWith("{\"result\":0");
+    }
+
+    public boolean onlyLists() {
+        return verb == Verb.LIST || verb == Verb.LIST_TIMERS;
     }
 
     public void write(Encoder out) {

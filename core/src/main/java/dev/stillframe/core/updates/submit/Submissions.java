@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.submit;
 
+import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Answer;
@@ -64,6 +65,9 @@ public final class Submissions {
 
         boolean earlierInDoubt;
 
+        /** How many earlier terms' copies may be in the log. */
+        int earlierCopies;
+
         /** An answer that did not end it. It says what was done, whereas the latest copy may find nothing left to do. */
         @Nullable
         Settled earlierAnswer;
@@ -80,6 +84,14 @@ public final class Submissions {
         /** A command about messages or timers has no receipt, so its latest copy would take what came after an earlier one's reply. */
         boolean isEndedBy(Settled settled) {
             return settled.term() == term || (settled.stamp() > 0 && !(command instanceof Command.Messages));
+        }
+
+        /** Whether such a command may have taken more than one reply tells. */
+        boolean isMiscountedBy(Settled last) {
+            return command instanceof Command.Messages messages
+                    && !messages.triage().onlyLists()
+                    && earlierCopies > 0
+                    && !(earlierCopies == 1 && earlierAnswer != null && Triage.tookNone(last.response()));
         }
     }
 
@@ -198,6 +210,8 @@ public final class Submissions {
             }
             if (node.topology().hasGroup(settled.movedTo())) {
                 sendOn(settled.attempt().number(), submission, settled.movedTo());
+            } else if (submission.isMiscountedBy(settled)) {
+                end(settled.attempt().number(), uncounted(submission), 0);
             } else {
                 Settled told = submission.earlierAnswer != null && settled.response() instanceof Answer
                         ? submission.earlierAnswer
@@ -320,6 +334,7 @@ public final class Submissions {
         int leader = leaders.node(submission.group);
         if (term > submission.term && node.timers().isDue(shunnedUntil[leader])) {
             submission.earlierInDoubt |= submission.inDoubt;
+            submission.earlierCopies += submission.inDoubt ? 1 : 0;
             submission.inDoubt = true;
             submission.redirected = false;
             submission.term = term;
@@ -418,6 +433,13 @@ public final class Submissions {
         return new Failure(
                 Code.OUTCOME_UNKNOWN,
                 group + " did not reply in time, and may yet commit this: retry with the same idempotency key");
+    }
+
+    private static Failure uncounted(Submission submission) {
+        return new Failure(
+                Code.OUTCOME_UNKNOWN,
+                Topology.groupName(submission.group)
+                        + " changed its leader meanwhile, and may have done this without counting it: list what is left");
     }
 
     private void end(long number, Response response, long stamp) {
