@@ -11,10 +11,21 @@
 - **Test.** `RetiredKeysTest` and `FormerSignersTest`. Each failed without the fix, and so did `retired-keys-sign-proof` and
   `old-majority-signs-proof`, which now pass. Both also check that an old proof holds.
 - **What remains.**
-  - Old keys can still sign frames from before their end, and the smallest majority since is enough. Offline, nothing tells that from an old proof.
+  - Old keys can still sign frames from before their end. Offline, nothing tells that from an old proof.
   - Keys get no end under cluster version 2, or from a `replace` while no node is ready or leads, until the next such command. A verifier with an
     older `cluster.toml` knows of none.
 - **Cost.** `replace`, `replicas` and removals take 2 s longer. `cluster.toml` has a line for each key that has left.
+
+## A minority of the size before a shrinking
+
+- **Found by** the tester of the unscripted remainders (a model). After `replicas 3`, the two removed keys certified any frame from the time of five.
+- **Cause.** Only growth was noted, and the verifier took the least majority since.
+- **Fix.** A shrinking notes the span in which the larger majority held (`after` in `former_sizes`), and the verifier demands it there. Only cluster version 3
+  can shrink with this release, so 0.2.0 never meets the note. Demanding that the signers be voters was dropped: honest certificates have joining and leaving replicas.
+- **Test.** `RetiredKeysTest.aGroupThatHasShrunkStillNeedsItsFormerMajorityForTheFramesOfThatTime`, seen to fail without the check.
+  `minority-of-five-signs-old-frame` passes, also with `CONTROL=1`. The tester's version shrank at once, and it now waits 10 s, for the reason below.
+- **What remains.** The smaller majority counts from 9 s before the command, since a read under way may honestly be proven by it. A shrinking by 0.2.0 left no note.
+- **Cost.** One more entry in `cluster.toml` for each step that lowers the majority.
 
 ## The replaced machine's `cluster.key`
 

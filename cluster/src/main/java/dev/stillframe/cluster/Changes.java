@@ -34,8 +34,24 @@ public record Changes(
         this(unfinished, moving, formerSizes, Map.of(), null);
     }
 
-    /** So many replicas of a group may have certified a block that is stamped no later than this. */
-    public record FormerSize(int voting, long untilStamp) {}
+    /**
+     * So many replicas of a group may have certified a block that is stamped no later than {@code untilStamp}.
+     *
+     * @param afterStamp for those stamped after this, no smaller majority can have. It is noted when a group shrinks
+     */
+    public record FormerSize(int voting, long afterStamp, long untilStamp) {
+        public FormerSize(int voting, long untilStamp) {
+            this(voting, Long.MAX_VALUE, untilStamp);
+        }
+
+        public int majority() {
+            return voting / 2 + 1;
+        }
+
+        boolean isBinding() {
+            return afterStamp != Long.MAX_VALUE;
+        }
+    }
 
     static Changes read(Fields file, Roster roster) {
         String unfinished = file.has("unfinished") ? file.text("unfinished") : "";
@@ -103,7 +119,9 @@ public record Changes(
 
     private static FormerSize size(Fields table) {
         var size = new FormerSize(
-                (int) table.number("voting", 1, Topology.MOST_REPLICAS), table.number("until", 0, Long.MAX_VALUE));
+                (int) table.number("voting", 1, Topology.MOST_REPLICAS),
+                table.has("after") ? table.number("after", 0, Long.MAX_VALUE) : Long.MAX_VALUE,
+                table.number("until", 0, Long.MAX_VALUE));
         table.done();
         return size;
     }
@@ -134,15 +152,17 @@ public record Changes(
                 unfinished,
                 moving,
                 formerSizes.stream()
-                        .map(size -> new FormerSize(size.voting(), Math.min(size.untilStamp(), stamp)))
+                        .map(size ->
+                                new FormerSize(size.voting(), size.afterStamp(), Math.min(size.untilStamp(), stamp)))
                         .toList(),
                 keyEnds,
                 from);
     }
 
-    /** A size that the cluster had twice is kept once, with its later end. */
+    /** A size that the cluster had twice is kept once, with its later end. Each span in which one was binding stays. */
     Changes with(FormerSize size) {
-        Stream<FormerSize> others = formerSizes.stream().filter(other -> other.voting() != size.voting());
+        Stream<FormerSize> others = formerSizes.stream()
+                .filter(other -> other.voting() != size.voting() || other.isBinding() || size.isBinding());
         return new Changes(
                 unfinished, moving, Stream.concat(others, Stream.of(size)).toList(), keyEnds, from);
     }
@@ -152,7 +172,8 @@ public record Changes(
                 .map(topology::nodeName)
                 .collect(Collectors.joining("\", \"", "unfinished_nodes = [\"", "\"]\n"));
         String sizes = formerSizes.stream()
-                .map(size -> "{voting = " + size.voting() + ", until = " + size.untilStamp() + "}")
+                .map(size -> "{voting = " + size.voting() + (size.isBinding() ? ", after = " + size.afterStamp() : "")
+                        + ", until = " + size.untilStamp() + "}")
                 .collect(Collectors.joining(", ", "former_sizes = [", "] # for checking old proofs\n"));
         String ends = keyEnds.entrySet().stream()
                 .map(end -> KEY_ENDS + "." + end.getKey() + " = " + end.getValue() + "\n")

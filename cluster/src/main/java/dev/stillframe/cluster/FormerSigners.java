@@ -1,15 +1,35 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Version;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /** Notes from which stamp on a key that has left, or a group's former size, no longer counts toward a proof. */
 final class FormerSigners {
     private FormerSigners() {}
+
+    /**
+     * Notes the frames for which only the present majority will ever be enough. A read that is still under way may be proven
+     * by the smaller one, so they end before the oldest frame that it could have.
+     */
+    static Changes beforeShrinking(Changes notes, ClusterConfig config, AdminClient admin) {
+        long after = notes.formerSizes().stream()
+                .filter(size -> size.majority() < config.topology().majority())
+                .mapToLong(Changes.FormerSize::untilStamp)
+                .reduce(0, Math::max);
+        long until = clocks(config, admin).min().orElse(0)
+                - config.limits().micros(Limit.STALENESS_MS)
+                - config.limits().micros(Limit.MAX_DEADLINE_MS)
+                - NodeStatus.FRAME_MARGIN_MICROS;
+        return after < until
+                ? notes.with(new Changes.FormerSize(config.topology().voting(), after, until))
+                : notes;
+    }
 
     /**
      * For a command whose change is in effect. It returns once the stamp has passed. If no node can tell the time, the
@@ -30,10 +50,7 @@ final class FormerSigners {
         if ((keys.isEmpty() && !openSize) || config.topology().version() < Version.THIRD) {
             return notes;
         }
-        OptionalLong clock = admin.survey(config.members()).stream()
-                .filter(node -> node.isReady() || node.isLeader())
-                .mapToLong(NodeStatus::clockMicros)
-                .max();
+        OptionalLong clock = clocks(config, admin).max();
         if (clock.isEmpty()) {
             return notes;
         }
@@ -46,5 +63,11 @@ final class FormerSigners {
             Thread.currentThread().interrupt();
         }
         return notes.endedBy(end).withKeyEnds(ends);
+    }
+
+    private static LongStream clocks(ClusterConfig config, AdminClient admin) {
+        return admin.survey(config.members()).stream()
+                .filter(node -> node.isReady() || node.isLeader())
+                .mapToLong(NodeStatus::clockMicros);
     }
 }

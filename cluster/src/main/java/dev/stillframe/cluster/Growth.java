@@ -231,6 +231,8 @@ public final class Growth implements AutoCloseable {
             }
             if (next.majority() > topology().majority()) {
                 notes = notes.with(new Changes.FormerSize(topology().voting(), Long.MAX_VALUE));
+            } else if (next.majority() < topology().majority()) {
+                notes = FormerSigners.beforeShrinking(notes, config(), epochs.admin());
             }
             epochs.awaitSettled(topology().groupNumbers());
             epochs.begin(next, where, notes);

@@ -56,7 +56,10 @@ class RosterTest {
         ClusterConfig grown =
                 after(folder.config(), NextEpoch.addGroups(folder.config().topology(), 2));
         ClusterConfig shrunk = after(grown, NextEpoch.removeGroup(grown.topology(), 1))
-                .with(new Changes("group remove g1", List.of(3, 4, 5), List.of(new Changes.FormerSize(1, 99))));
+                .with(new Changes(
+                        "group remove g1",
+                        List.of(3, 4, 5),
+                        List.of(new Changes.FormerSize(1, 99), new Changes.FormerSize(5, 99, 200))));
 
         ClusterFolder last = ClusterFileText.rewrite(ClusterFileText.rewrite(folder, grown), shrunk);
 

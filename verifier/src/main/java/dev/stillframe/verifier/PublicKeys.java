@@ -46,10 +46,14 @@ public final class PublicKeys {
 
     /** The fewest signatures that made a majority at any time when a block with this stamp could be certified. */
     int majorityAt(long stamp) {
-        return formerSizes.stream()
+        int leastSince = formerSizes.stream()
                 .filter(size -> stamp <= size.untilStamp())
-                .mapToInt(size -> size.voting() / 2 + 1)
+                .mapToInt(FormerSize::majority)
                 .reduce(topology.majority(), Math::min);
+        return formerSizes.stream()
+                .filter(size -> size.afterStamp() < stamp && stamp <= size.untilStamp())
+                .mapToInt(FormerSize::majority)
+                .reduce(leastSince, Math::max);
     }
 
     /** With a key that was still its own at this stamp. */

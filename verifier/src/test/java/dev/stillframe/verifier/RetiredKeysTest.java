@@ -54,6 +54,21 @@ class RetiredKeysTest {
         assertThatThrownBy(() -> verify(aloneUntil(frame - 1), lie)).hasMessageContaining("1 of the 2 signatures");
     }
 
+    @Test
+    void aGroupThatHasShrunkStillNeedsItsFormerMajorityForTheFramesOfThatTime() throws InvalidProof {
+        byte[] twoSigned = Shop.bytes(answer);
+
+        assertThatThrownBy(() -> verify(five(0, frame + 1_000_000), twoSigned))
+                .hasMessageContaining("2 of the 3 signatures");
+        assertThat(verify(five(0, frame - 1), twoSigned).frame()).isEqualTo(frame);
+        assertThat(verify(five(frame + 1_000_000, frame + 2_000_000), twoSigned).frame())
+                .isEqualTo(frame);
+    }
+
+    private static Changes five(long after, long until) {
+        return new Changes("", List.of(), List.of(new Changes.FormerSize(5, after, until)));
+    }
+
     private static Changes aloneUntil(long end) {
         return new Changes("", List.of(), List.of(new Changes.FormerSize(1, end)));
     }
