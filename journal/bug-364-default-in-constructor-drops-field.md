@@ -13,7 +13,7 @@ If a row's value did not encode to its bytes again, only its outermost record wa
 
 ## Fix
 
-`UnknownFields` then reads each stored record by itself, and pairs those that look alike, in order.
+`UnknownFields` then reads each stored part by itself, and pairs those that look alike, [from the top down](bug-376-sorted-row-swaps-hidden-fields.md).
 
 ## Test
 

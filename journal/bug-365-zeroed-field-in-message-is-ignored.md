@@ -12,8 +12,8 @@ A field that is 0 is not stored. So the message looked like one that the old ver
 
 ## Fix
 
-During a rollback, a message is marked if the old version has made every record of its argument. The records of any other count as stored ones. To put
-one where a hidden value would go is refused, and the message is kept for `messages retry`.
+During a rollback, a message is marked if the old version has made every record of its argument. If a record of any other would take over a hidden value,
+the update is refused, and the message is kept for `messages retry`. Bugs [378](bug-378-message-in-rollback-drops-removed-field.md) and [379](bug-379-zeroed-field-outlives-second-rollback.md) mended the first form of this.
 
 ## Test
 

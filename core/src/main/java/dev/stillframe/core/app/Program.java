@@ -9,6 +9,7 @@ import dev.stillframe.core.sandbox.OutsideCalls;
 import dev.stillframe.core.sandbox.Sandbox;
 import dev.stillframe.core.sandbox.ShardNumbers;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,7 +159,7 @@ public final class Program {
     }
 
     /** How constructors alter a shard key, by the path to each part that they do. {@code component} is the argument's, if any. */
-    Map<String, Set<String>> recipesOf(@Nullable RecordComponent component, Class<?> key) {
+    private Map<String, Set<String>> recipesOf(@Nullable RecordComponent component, Class<?> key) {
         Map<String, Set<String>> recipes = new TreeMap<>();
         if (component != null && !sandbox.recipeOf(component).isEmpty()) {
             recipes.put("", sandbox.recipeOf(component));
@@ -167,6 +168,14 @@ public final class Program {
             recipesOf(part, part.getType()).forEach((path, recipe) -> recipes.put(part.getName() + "." + path, recipe));
         }
         return recipes;
+    }
+
+    KeyRecipe recipeOf(Type argument, @Nullable RecordComponent component, Class<?> key) {
+        Map<String, Set<String>> recipes = recipesOf(component, key);
+        if (recipes.getOrDefault("", Set.of()).contains(Sandbox.GENERIC)) {
+            recipes.put(Sandbox.GENERIC, Set.of(argument.getTypeName()));
+        }
+        return new KeyRecipe(recipes);
     }
 
     boolean mayRefuse(Codec reader, Codec other) {

@@ -80,7 +80,7 @@ public final class ServiceMethod {
                         component == null ? "" : component.getName(),
                         codecs.keyOf(keyType),
                         component == null,
-                        new KeyRecipe(service.program().recipesOf(component, keyType)));
+                        service.program().recipeOf(signature.argument(), component, keyType));
         this.rowList = kind == Kind.UPDATE ? RowList.of(service, signature.argument()) : null;
         entry.attachment = this;
     }

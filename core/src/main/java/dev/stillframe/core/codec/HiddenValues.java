@@ -69,6 +69,8 @@ public final class HiddenValues {
 
     private final Set<Value> ousted = new HashSet<>();
 
+    private final Set<Integer> mayBeZeroed = new HashSet<>();
+
     private final Set<Class<?>> made = new HashSet<>();
 
     /** The types of the records that have no place in the value that is being stored or sent. */
@@ -223,6 +225,11 @@ public final class HiddenValues {
         succeeded.add(old);
     }
 
+    /** Notes fields that a record has taken over, though its sender may have set them to 0. */
+    void noteDoubt(Set<Integer> tags) {
+        mayBeZeroed.addAll(tags);
+    }
+
     void noteKept(StoredValue old) {
         kept.add(ByteBuffer.wrap(old.toBytes(true)));
     }
@@ -257,7 +264,7 @@ public final class HiddenValues {
                                 .filter(value -> taken.getOrDefault(value, 0) < 0))
                 .flatMap(values -> values)
                 .map(Value::tag)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(() -> new HashSet<>(mayBeZeroed)));
     }
 
     private boolean mayHaveACopyElsewhere(Reading reading) {

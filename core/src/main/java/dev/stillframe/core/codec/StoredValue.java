@@ -7,14 +7,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A value's bytes, taken apart down to its records' fields, with those that its codec does not know. */
+/** A value's bytes, taken apart down to its records' fields, with those that its codec does not know. It runs no service code. */
 final class StoredValue {
     /** The record that it is, if it is one. */
     @Nullable
@@ -23,7 +22,8 @@ final class StoredValue {
     boolean isMap;
 
     /** Null unless it may hold records. */
-    private @Nullable Codec codec;
+    @Nullable
+    Codec codec;
 
     /** A record's fields by their tags, or else a container's contents by their places. */
     final SortedMap<Integer, StoredValue> parts = new TreeMap<>();
@@ -63,19 +63,6 @@ final class StoredValue {
         return IntStream.concat(
                 unknown.keySet().stream().mapToInt(tag -> tag),
                 parts.values().stream().flatMapToInt(StoredValue::unknownTags));
-    }
-
-    /** The records in it, outermost first. */
-    Stream<StoredValue> records() {
-        return Stream.concat(
-                Stream.of(this).filter(it -> it.record != null),
-                parts.values().stream().flatMap(StoredValue::records));
-    }
-
-    /** A record's bytes once it has been read and written again. This alone runs its constructors. */
-    byte[] rewritten() {
-        Codec own = Objects.requireNonNull(codec);
-        return own.toBytes(own.fromBytes(toBytes(false)));
     }
 
     /** A map's keys, each as its bytes. */

@@ -11,10 +11,11 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +24,19 @@ import org.jspecify.annotations.Nullable;
  * has succeeded a record which was read is then sent as it was stored.
  */
 public final class UnknownFields {
-    /** @param whole whether a field that it lacks may have been 0, and not just unknown to its writer */
-    private record Read(Codec codec, Object value, byte[] bytes, boolean whole) {}
+    /** Where a value is from. Unless that is a row, or it has unknown fields, its records count as made anew. */
+    public enum Source {
+        ROW,
+        /** Its writer lacked the same fields, or none is hidden. */
+        MADE,
+        /** A field that is 0 is not stored, so its writer may have meant to erase what its records take over. */
+        ANY_VERSION
+    }
 
-    /** What a record looks like to the running version. */
-    private record Look(@Nullable RecordCodec record, ByteBuffer bytes) {}
+    private record Read(Codec codec, Object value, byte[] bytes, Source source) {}
+
+    /** What a value looks like to the running version, once it has been read. */
+    private record Look(Codec codec, ByteBuffer bytes) {}
 
     /** A part of a value, and its bytes. */
     private record Held(Codec codec, Object value, StoredValue stored) {}
@@ -40,6 +49,8 @@ public final class UnknownFields {
     /** What each record that the run has made took over when it was put. Nothing tells for one that was put in several places. */
     private final IdentityHashMap<Object, Optional<Map<Integer, StoredValue>>> put = new IdentityHashMap<>(1);
 
+    private final Set<Object> mayHaveZeroes = Collections.newSetFromMap(new IdentityHashMap<>(1));
+
     private int scanned;
     private int indexed;
     private boolean met;
@@ -50,10 +61,10 @@ public final class UnknownFields {
         return StoredValue.mayHoldRecords(codec);
     }
 
-    /** Notes what the run has read or was sent. Unless it is whole or has unknown fields, its records count as made anew. */
-    public void note(Codec codec, @Nullable Object value, byte[] bytes, boolean whole) {
+    /** Notes what the run has read or was sent. */
+    public void note(Codec codec, @Nullable Object value, byte[] bytes, Source source) {
         if (value != null && canBeIn(codec)) {
-            reads.add(new Read(codec, value, bytes, whole));
+            reads.add(new Read(codec, value, bytes, source));
         }
     }
 
@@ -121,46 +132,86 @@ public final class UnknownFields {
     }
 
     private void index(Read read) {
-        if (!read.whole() && !holdsUnknown(read.codec(), read.bytes())) {
+        boolean own = read.source() == Source.ROW || holdsUnknown(read.codec(), read.bytes());
+        if (!own && read.source() == Source.MADE) {
             return;
         }
-        var held = new Held(read.codec(), read.value(), StoredValue.of(read.codec(), read.bytes()));
         byte[] again = read.codec().toBytes(read.value());
-        if (Arrays.equals(again, held.stored().toBytes(false))) {
+        var stored = StoredValue.of(read.codec(), read.bytes());
+        boolean unchanged = Arrays.equals(again, stored.toBytes(false));
+        var held = new Held(read.codec(), read.value(), unchanged ? stored : StoredValue.of(read.codec(), again));
+        if (!own) {
+            doubt(held);
+        } else if (unchanged) {
             index(held);
-            return;
-        }
-        indexByLooks(new Held(read.codec(), read.value(), StoredValue.of(read.codec(), again)), held.stored());
-        if (held.stored().record != null) {
-            origins.put(read.value(), held.stored());
+        } else {
+            pair(held, stored);
         }
     }
 
-    /** Reading has changed something, so the records may no longer lie where their bytes do. Those that look alike keep their order. */
-    private void indexByLooks(Held now, StoredValue stored) {
-        Map<Look, List<Object>> records = new HashMap<>();
-        gather(now, Collections.newSetFromMap(new IdentityHashMap<>()), records);
-        stored.records()
-                .collect(Collectors.groupingBy(
-                        old -> new Look(old.record, ByteBuffer.wrap(old.rewritten())),
-                        LinkedHashMap::new,
-                        Collectors.toList()))
-                .forEach((look, olds) -> {
-                    List<Object> alike = records.getOrDefault(look, List.of());
-                    for (int i = 0; alike.size() == olds.size() && i < olds.size(); i++) {
-                        origins.put(alike.get(i), olds.get(i));
-                    }
-                });
+    private void doubt(Held held) {
+        mayHaveZeroes.add(held.value());
+        partsOf(held).values().forEach(this::doubt);
     }
 
-    private static void gather(Held held, Set<Object> seen, Map<Look, List<Object>> records) {
-        StoredValue stored = held.stored();
-        if (stored.record != null && seen.add(held.value())) {
-            records.computeIfAbsent(
-                            new Look(stored.record, ByteBuffer.wrap(stored.toBytes(false))), _ -> new ArrayList<>())
-                    .add(held.value());
+    /** Reading has changed something, so a value's parts may no longer lie where their bytes do. */
+    private void pair(Held now, StoredValue old) {
+        if (old.record != null) {
+            origins.put(now.value(), old);
         }
-        new TreeMap<>(partsOf(held)).values().forEach(part -> gather(part, seen, records));
+        pairByLooks(
+                inside(now).toList(),
+                inside(old).toList(),
+                now.stored().record != null || looksOf(old).equals(looksOf(now)));
+    }
+
+    /** @param inOrder whether those that look alike have kept their order. The parts of what finds no partner are tried together */
+    private void pairByLooks(List<Held> nows, List<StoredValue> olds, boolean inOrder) {
+        Map<Look, List<Held>> unpaired = new LinkedHashMap<>();
+        nows.forEach(now ->
+                unpaired.computeIfAbsent(looksOf(now), _ -> new ArrayList<>()).add(now));
+        Map<Look, List<StoredValue>> stored = new LinkedHashMap<>();
+        olds.forEach(old ->
+                stored.computeIfAbsent(looksOf(old), _ -> new ArrayList<>()).add(old));
+        List<StoredValue> left = new ArrayList<>();
+        stored.forEach((look, alike) -> {
+            List<Held> partners = unpaired.getOrDefault(look, List.of());
+            if (partners.size() == alike.size() && (inOrder || alike.size() == 1)) {
+                unpaired.remove(look);
+                for (int i = 0; i < alike.size(); i++) {
+                    pair(partners.get(i), alike.get(i));
+                }
+            } else {
+                alike.stream().flatMap(UnknownFields::inside).forEach(left::add);
+            }
+        });
+        if (!left.isEmpty()) {
+            pairByLooks(
+                    unpaired.values().stream()
+                            .flatMap(List::stream)
+                            .flatMap(UnknownFields::inside)
+                            .toList(),
+                    left,
+                    false);
+        }
+    }
+
+    private static Look looksOf(Held now) {
+        return new Look(now.codec(), ByteBuffer.wrap(now.stored().toBytes(false)));
+    }
+
+    private static Look looksOf(StoredValue old) {
+        Codec codec = Objects.requireNonNull(old.codec);
+        return new Look(codec, ByteBuffer.wrap(codec.toBytes(codec.fromBytes(old.toBytes(false)))));
+    }
+
+    /** Its parts that may hold records, in order. */
+    private static Stream<Held> inside(Held now) {
+        return new TreeMap<>(partsOf(now)).values().stream().filter(part -> part.stored().codec != null);
+    }
+
+    private static Stream<StoredValue> inside(StoredValue old) {
+        return (old.isMap ? valuesOf(old) : old.parts).values().stream().filter(part -> part.codec != null);
     }
 
     private void index(Held held) {
@@ -198,6 +249,10 @@ public final class UnknownFields {
                     && !before.unknown.isEmpty()
                     && !Arrays.equals(before.toBytes(false), stored.toBytes(false))) {
                 account.noteSucceeded(before);
+            }
+            if (mayHaveZeroes.contains(held.value())) {
+                allMade = false;
+                account.noteDoubt(before == null ? Set.of() : before.unknown.keySet());
             }
             if (account.isRewriting()) {
                 notePut(held.value(), before == null ? Map.of() : Map.copyOf(before.unknown));

@@ -81,7 +81,9 @@ final class Listing {
     static Set<String> digestsOf(Classes classes, ClassNode record) {
         var code = new Listing(classes);
         code.listConstructor(record);
+        Set<String> digests = new HashSet<>();
         if (record.signature != null && record.signature.startsWith("<")) {
+            digests.add(Sandbox.GENERIC);
             // Only a method's signature says what its type variables stand for.
             code.meet(Bytecode.OBJECT);
         }
@@ -90,7 +92,6 @@ final class Listing {
         if (code.seesNewConstants) {
             new TreeSet<>(constants.values()).forEach(code::add);
         }
-        Set<String> digests = new HashSet<>();
         constants.forEach((name, digest) -> digests.add(name + "=" + digest));
         digests.add(code.digest());
         return Set.copyOf(digests);

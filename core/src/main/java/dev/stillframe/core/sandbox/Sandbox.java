@@ -19,6 +19,9 @@ import org.objectweb.asm.tree.ClassNode;
 
 /** One jar's classes: checked, rewritten and loaded. */
 public final class Sandbox {
+    /** Stands in a recipe that also depends on its record's type arguments. */
+    public static final String GENERIC = "generic";
+
     private static final Entry SUPPLIER = new Entry() {
         @Override
         public @Nullable Object invoke(@Nullable Context cx, @Nullable Object work, @Nullable Outcome<?> outcome) {

@@ -177,6 +177,21 @@ class AlteredShardKeysTest {
                 .contains("makes another shard key");
     }
 
+    @ParameterizedTest
+    @CsvSource({"String, UUID, 1", "List<String>, List<UUID>, 1", "UUID, UUID, 0"})
+    void norMayItsRecordsTypeArguments(String before, String after, int obstacles) throws InvalidApplication {
+        String source = """
+                record Page<T>(T owner, @ShardKey String key) { Page { key = "" + Objects.hash(owner); } }
+                @Application(name = "site", services = Pages.class) @Service(name = "pages", shards = 2) class Pages {
+                    @Exposed public static void view(Update cx, Page<%s> page) {}
+                }
+                """;
+        Program deployed = Program.load(TestJars.compile(source.formatted(before)), 1);
+
+        assertThat(Program.load(TestJars.compile(source.formatted(after)), 1).incompatibilities(deployed, false, true))
+                .hasSize(obstacles);
+    }
+
     private static Program keyedByPart(String body, String types) throws InvalidApplication {
         return Program.load(TestJars.compile("""
                 record Account(@ShardKey String key, String name, Part part, Set<String> tags) { Account { %s } } %s

@@ -80,7 +80,7 @@ class UnknownFieldsTest {
     void aMessageFromAVersionWithoutTheFieldDoesNotClearIt() {
         byte[] message = stored("{'visits':2,'credit':0}");
         Object sent = oldCart.fromBytes(message);
-        run.note(oldCart, sent, message, false);
+        run.note(oldCart, sent, message, UnknownFields.Source.MADE);
         assertThat(run.restore(oldCart, sent, message, stored("{'visits':1,'credit':500}"), null))
                 .isEqualTo(stored("{'visits':2,'credit':500}"));
     }
@@ -142,7 +142,7 @@ class UnknownFieldsTest {
 
     private Old.Cart read(byte[] row) {
         var cart = (Old.Cart) oldCart.fromBytes(row);
-        run.note(oldCart, cart, row, true);
+        run.note(oldCart, cart, row, UnknownFields.Source.ROW);
         return cart;
     }
 

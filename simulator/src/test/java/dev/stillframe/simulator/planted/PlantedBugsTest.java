@@ -30,7 +30,7 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A record that is moved or sent loses its unknown fields",
                     "codec/UnknownFields.java",
-                    "reads.add(new Read(codec, value, bytes, whole));",
+                    "reads.add(new Read(codec, value, bytes, source));",
                     ""),
             new PlantedBug(
                     "A deployment's fence lets every row through",

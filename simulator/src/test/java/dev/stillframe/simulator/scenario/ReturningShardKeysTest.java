@@ -103,6 +103,29 @@ class ReturningShardKeysTest {
     }
 
     @Test
+    void aRollbackIsRefusedIfItWouldRunATimerInAnotherShard() {
+        String source = """
+                record Hold(%s String user, %s String shop) {}
+                @Application(name = "bank", services = Bank.class) @Service(name = "bank", shards = 8) class Bank {
+                    @Exposed public static void hold(Update cx, @ShardKey String user) { %s }
+                    public static void %s(Update cx, Hold hold) {}
+                }
+                """;
+        String timer = "cx.sendAt(cx.now().plusSeconds(600), Bank::open, new Hold(user, \"shop\"));";
+        byte[] byUser = TestJars.compile(source.formatted("@ShardKey", "", "", "open"));
+        byte[] neither = TestJars.compile(source.formatted("@ShardKey", "", "", "idle"));
+        var stage = new Stage(byUser, 2);
+        stage.cluster.deploy(neither, 1);
+        stage.cluster.deploy(TestJars.compile(source.formatted("", "@ShardKey", timer, "open")), 1);
+        for (int user = 0; user < 8; user++) {
+            stage.update(0, "bank.hold", "'u" + user + "'").result();
+        }
+        stage.cluster.deploy(neither, 1);
+
+        assertRefused(stage, byUser);
+    }
+
+    @Test
     void aDroppedServiceBindsNoName() {
         byte[] without = TestJars.compile("""
                 @Application(name = "bank", services = Shop.class) @Service(name = "shop") class Shop {}

@@ -84,6 +84,68 @@ class UnchangedRecordsTest {
         assertThat(stage.count(Counter.MESSAGES_FAILED)).isOne();
     }
 
+    @Test
+    void soIsOneThatAnotherVersionMadeInAnEarlierRollback() {
+        var stage = new Stage(jar("", "", ""), 1);
+        stage.cluster.deploy(jar(CREDIT, "", ""), 1);
+        stage.update(0, "club.make", TEAM).result();
+        stage.cluster.deploy(jar(CREDIT + ", String nickname", "", ""), 1);
+        stage.cluster.deploy(jar(CREDIT, "", ""), 1);
+        stage.update(0, "club.later", TEAM.replaceAll("\\d+", "0")).result();
+        stage.cluster.deploy(jar("", "", ""), 1);
+
+        stage.runFor(31_000);
+
+        assertThat(stage.count(Counter.MESSAGES_FAILED)).isOne();
+    }
+
+    @Test
+    void aMessageLeavesAFieldThatNoRollbackHasHidden() {
+        var stage = new Stage(jar(CREDIT, "", ""), 1);
+        stage.update(0, "club.make", TEAM).result();
+        stage.cluster.deploy(jar("", "", ""), 1);
+        stage.update(0, "club.later", "{'users':[{'id':'b'},{'id':'a'}]}").result();
+        stage.cluster.deploy(jar(", String nickname", "", ""), 1);
+        stage.cluster.deploy(jar("", "", ""), 1);
+
+        stage.runFor(31_000);
+
+        stage.cluster.deploy(jar(CREDIT, "", ""), 1);
+        assertThat(stage.count(Counter.MESSAGES_FAILED)).isZero();
+        assertThat(creditsOf(stage)).isEqualTo("500 7");
+    }
+
+    @Test
+    void recordsThatLookAlikeFollowTheirHoldersThroughASort() {
+        String source = """
+                record Price(int cents %s) {}
+                record Line(String name, Price price) {}
+                record Order(List<Line> lines) { Order { %s } }
+                @Application(name = "shop", services = Shop.class) @Service(name = "shop") class Shop {
+                    static final Table<Integer, Order> ORDERS = Table.of("orders", Integer.class, Order.class);
+                    @Exposed public static void make(Update cx, Order order) { cx.put(ORDERS, 0, order); }
+                    @Exposed public static void touch(Update cx) { cx.put(ORDERS, 0, cx.get(ORDERS, 0).orElseThrow()); }
+                    @Exposed public static Line first(Read cx) { return cx.get(ORDERS, 0).orElseThrow().lines().getFirst(); }
+                }
+                """;
+        byte[] sorting = TestJars.compile(
+                source.formatted("", "lines = lines.stream().sorted(Comparator.comparing(Line::name)).toList();"));
+        byte[] newer = TestJars.compile(source.formatted(", int off", ""));
+        var stage = new Stage(sorting, 1);
+        stage.cluster.deploy(newer, 1);
+        stage.update(
+                        0,
+                        "shop.make",
+                        "{'lines':[{'name':'pen','price':{'cents':9,'off':5}},{'name':'ink','price':{'cents':9,'off':1}}]}")
+                .result();
+        stage.cluster.deploy(sorting, 1);
+
+        stage.update(0, "shop.touch", "{}").result();
+
+        stage.cluster.deploy(newer, 1);
+        assertThat(stage.read(0, "shop.first", "{}").result().toString()).contains("ink", "\"off\":1");
+    }
+
     private static String creditsOf(Stage stage) {
         return String.join(" ", stage.read(0, "club.team", "{}").result().findValuesAsText("credit"));
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param callback the sender's method that wants the outcome, if any
  * @param context what that method is given beside the outcome. With none, it may hold the time of a timer
  * @param reply the outcome, if this message calls a callback
- * @param madeInRollback whether a version that lacks hidden fields has made every record of the argument. Never before cluster version 3
+ * @param maker stands for the release that made every record of the argument during a rollback, if one did. None does before cluster version 3
  */
 public record Letter(
         String sender,
@@ -23,9 +23,11 @@ public record Letter(
         @Nullable String callback,
         byte[] context,
         @Nullable Result reply,
-        boolean madeInRollback) {
+        long maker) {
+    public static final long ANY_MAKER = 0;
+
     private static final int HAS_REPLY = 1;
-    private static final int MADE_IN_ROLLBACK = 2;
+    private static final int HAS_MAKER = 2;
 
     public Letter(
             String sender,
@@ -34,7 +36,7 @@ public record Letter(
             @Nullable String callback,
             byte[] context,
             @Nullable Result reply) {
-        this(sender, method, argument, callback, context, reply, false);
+        this(sender, method, argument, callback, context, reply, ANY_MAKER);
     }
 
     static Letter read(Decoder in) {
@@ -43,7 +45,7 @@ public record Letter(
         byte[] argument = in.bytes();
         String callback = in.optionalString();
         byte[] context = in.bytes();
-        int mark = in.below(MADE_IN_ROLLBACK + 1);
+        int mark = in.below(HAS_MAKER + 1);
         return new Letter(
                 sender,
                 method,
@@ -51,7 +53,7 @@ public record Letter(
                 callback,
                 context,
                 mark == HAS_REPLY ? Result.read(in) : null,
-                mark == MADE_IN_ROLLBACK);
+                mark == HAS_MAKER ? in.i64() : ANY_MAKER);
     }
 
     void write(Encoder out) {
@@ -60,16 +62,18 @@ public record Letter(
                 .bytes(argument)
                 .optionalString(callback)
                 .bytes(context)
-                .u8(reply != null ? HAS_REPLY : madeInRollback ? MADE_IN_ROLLBACK : 0);
+                .u8(reply != null ? HAS_REPLY : maker != ANY_MAKER ? HAS_MAKER : 0);
         if (reply != null) {
             Result.write(reply, out);
+        } else if (maker != ANY_MAKER) {
+            out.i64(maker);
         }
     }
 
     /** A timer's letter as it is sent. 0.2.0 ignores the context of a letter with no callback. */
     public Letter dueAt(long micros) {
         return new Letter(
-                sender, method, argument, null, new Encoder().varint(micros).toBytes(), null, madeInRollback);
+                sender, method, argument, null, new Encoder().varint(micros).toBytes(), null, maker);
     }
 
     /** The earliest time that its handler may see, since the receiver's group may be behind the sender's. */

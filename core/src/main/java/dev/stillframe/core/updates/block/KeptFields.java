@@ -2,10 +2,12 @@ package dev.stillframe.core.updates.block;
 
 import dev.stillframe.api.Outcome;
 import dev.stillframe.api.Row;
+import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.HiddenValues;
 import dev.stillframe.core.codec.UnknownFields;
+import dev.stillframe.core.codec.UnknownFields.Source;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.RolledBackFields;
@@ -13,6 +15,7 @@ import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Result;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,7 +59,7 @@ final class KeptFields {
                     call.method().argument(),
                     call.argument(),
                     task.letter().argument(),
-                    task.letter().madeInRollback());
+                    guarding && task.letter().maker() == fingerprint());
             if (task.outcome() instanceof Outcome.Done<?> done
                     && task.letter().reply() instanceof Result.Value(byte[] reply)) {
                 noteLetter(call.method().reply(), done.value(), reply, false);
@@ -116,7 +119,7 @@ final class KeptFields {
     @Nullable
     Object readAnswer(Codec codec, byte[] bytes) {
         Object value = codec.fromBytes(bytes);
-        unknown.note(codec, value, bytes, false);
+        unknown.note(codec, value, bytes, Source.MADE);
         return value;
     }
 
@@ -133,23 +136,27 @@ final class KeptFields {
         return whole;
     }
 
-    /** Whether the value that was just restored has only records that a version with hidden fields has made. */
-    boolean wasMadeInRollback(Codec codec) {
-        return guarding && appliesTo(codec) && unknown.wereAllMade();
+    /** The {@link Letter#maker} of the value that was just restored. */
+    long makerOf(Codec codec) {
+        return guarding && appliesTo(codec) && unknown.wereAllMade() ? fingerprint() : Letter.ANY_MAKER;
+    }
+
+    /** The first 8 bytes of the release's version, and never {@link Letter#ANY_MAKER}. */
+    private long fingerprint() {
+        return HexFormat.fromHexDigitsToLong(release.version(), 0, 16) | 1;
     }
 
     private void noteRow(TableType table, byte[] key, @Nullable Object value, byte[] bytes) {
         Codec codec = table.value();
-        unknown.note(codec, value, bytes, true);
+        unknown.note(codec, value, bytes, Source.ROW);
         if (guarding && appliesTo(codec)) {
             seen.add(key);
             hidden.read(table.name(), key, codec, bytes);
         }
     }
 
-    /** A field that is 0 is not stored, so only a mark tells the old version's new record from one that has lost its value. */
-    private void noteLetter(Codec codec, @Nullable Object value, byte[] bytes, boolean madeInRollback) {
-        unknown.note(codec, value, bytes, guarding && !madeInRollback);
+    private void noteLetter(Codec codec, @Nullable Object value, byte[] bytes, boolean madeByThisRelease) {
+        unknown.note(codec, value, bytes, guarding && !madeByThisRelease ? Source.ANY_VERSION : Source.MADE);
         if (guarding) {
             hidden.receive(codec, bytes);
         }

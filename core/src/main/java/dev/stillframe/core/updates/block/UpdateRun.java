@@ -363,8 +363,8 @@ final class UpdateRun extends Run implements Update {
     private Letter letterOf(
             ServiceMethod handler, @Nullable Object argument, @Nullable String callback, byte[] context) {
         byte[] bytes = encodeWhole(handler.argument(), argument, null);
-        boolean made = kept.wasMadeInRollback(handler.argument());
-        return new Letter(shard.service().name(), handler.name(), bytes, callback, context, null, made);
+        long maker = kept.makerOf(handler.argument());
+        return new Letter(shard.service().name(), handler.name(), bytes, callback, context, null, maker);
     }
 
     private byte[] encodeResult(@Nullable Object value) {

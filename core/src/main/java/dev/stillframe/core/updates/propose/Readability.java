@@ -195,10 +195,21 @@ final class Readability {
     void tryKept(Channel channel, Letter letter) {
         if (rollback && keepsUnreadable) {
             tryTypesOf(channel, letter);
+            tryShardOf(shard(channel.to()), letter);
         } else {
             tryLetter(channel, letter);
         }
         requireRecordOf(channel, letter);
+    }
+
+    /** One that can be read will run where it lies. */
+    private void tryShardOf(@Nullable Shard shard, Letter letter) {
+        ServiceMethod method = shard == null ? null : find(shard.service(), letter.method(), letter.kind());
+        if (shard != null
+                && method != null
+                && whyUnreadable(_ -> method.argument().fromBytes(letter.argument()), shard.service()) == null) {
+            tryCall(shard, letter.method(), letter.kind(), letter.argument(), null);
+        }
     }
 
     /** An earlier release of Stillframe may have removed a method and kept its service. */

@@ -1,0 +1,27 @@
+# Bug 381: a generic record's argument changed its type, and calls missed their rows
+
+Found by the tester of the fixes to types (a model). It is a gap in the fix of bug 367.
+
+## How it showed
+
+Methods went from `Page<String>` to `Page<UUID>`, whose constructor hashes its owner into the key, and found 2 of 20 rows.
+
+## Cause
+
+Only a method's signature says what a type variable stands for.
+
+## Fix
+
+The recipe of such a key has the method's argument type.
+
+## Test
+
+`AlteredShardKeysTest.norMayItsRecordsTypeArguments`, seen to fail without the fix.
+
+## Scripts
+
+`generic-component-changes-shard-key`.
+
+## Cost
+
+None of such a record's type arguments can change or be renamed.
