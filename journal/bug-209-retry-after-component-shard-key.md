@@ -28,8 +28,6 @@ another constructor or another `@ShardKey`. A service's `TypeHistory` now has ea
 whichever versions lie between. A rollback may lack enum constants, which must then return as they were. A service whose tables all declare
 their shard keys is exempt, since no version can put their rows elsewhere.
 
-A method that was removed before its recipe was ever recorded counts as a new one.
-
 ## Test
 
 `ReroutedRetriesTest`: a component's constructor, a `toString` that the JDK calls and a constant, each forward and back; leaders that
@@ -52,3 +50,17 @@ until the next deployment. Methods whose key is kept as it is typed pay nothing.
 
 A rollback is refused past a change to such a constructor that 0.2.0 took, even a harmless one. A removed method's name stays bound to its
 shard key. The history has one more entry for each keyed method, in its old format.
+
+## A method that 0.2.0 removed
+
+The tester of the unscripted remainders (a model) brought one back with another shard key. The jar was taken, and found 4 of 12 rows.
+
+If a jar brings a keyed method with no record to a sharded service with an undeclared table, the leader now first records the shard keys of the past jars that
+its group still keeps (`KeyRecovery`). Each activation lists the version that it replaces as being on record, so only jars that an earlier release replaced
+are loaded, each once ([bug 348](bug-348-rollback-loads-too-many-jars.md)). That list is one more row for each application.
+
+`KeyRecoveryTest.itReturnsOnlyWithTheKeyThatItHadLast` was seen to fail with the recording edited out. `old-method-returns-with-other-key` passes by the refusal,
+also with `RAN=1` and `CONTROL=1`.
+
+A method whose last jar is no longer among the kept three still counts as a new one. Nothing tells it from one, so a refusal would
+meet every new keyed method of an upgraded cluster, and ask for up to 32 old jars.

@@ -136,6 +136,20 @@ public final class Program {
         });
     }
 
+    /** The same of the rows and messages that another version can go on writing while it runs. */
+    public boolean mayRefuseWritesOf(Program running) {
+        return services.stream().anyMatch(service -> {
+            ServiceType old = running.service(service.name());
+            return old != null
+                    && (service.tables().stream()
+                                    .anyMatch(table -> old.rowsOf(table) != null && table.mayRefuseRowsOf(running))
+                            || handlersOf(old).anyMatch(handler -> {
+                                ServiceMethod heir = counterpart(handler, service);
+                                return heir == null || mayRefuse(heir, handler);
+                            }));
+        });
+    }
+
     /** A version that sends no such message any more is not compared, but some may still wait. */
     private boolean mayRefuse(ServiceMethod handler, @Nullable ServiceMethod old) {
         return old == null

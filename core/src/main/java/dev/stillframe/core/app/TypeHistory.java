@@ -134,14 +134,24 @@ public final class TypeHistory {
             if (method.kind() == ServiceMethod.Kind.CALLBACK) {
                 add(outcomeOf(method), method.reply());
             }
-            if (service.isSharded()) {
-                addKey(method.name(), ShardKey.of(method));
-            }
+            addShardKeyOf(method);
+        }
+    }
+
+    /** Makes it the newest of its name, if its service is sharded. */
+    public void addShardKeyOf(ServiceMethod method) {
+        if (method.service().isSharded()) {
+            addKey(method.name(), ShardKey.of(method));
             ServiceMethod.Key key = method.key();
-            if (service.isSharded() && key != null) {
+            if (key != null) {
                 addRecipe(method.name(), key.recipe());
             }
         }
+    }
+
+    /** Whether it has a shard key, and no namesake is on record. */
+    public boolean lacksShardKeyOf(ServiceMethod method) {
+        return method.key() != null && !keys.containsKey(method.name());
     }
 
     /** Makes another history's versions the newest. */

@@ -8,6 +8,7 @@ import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.group.catalog.KeyRecovery;
 import dev.stillframe.core.group.catalog.LeftKeys;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Offers;
@@ -28,6 +29,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.submit.Command;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,7 @@ final class DeployJob implements Job {
     private byte @Nullable [] jar;
     private final TurnWait turn;
     private final TypeRecovery recovery;
+    private final KeyRecovery keyRecovery;
     private boolean reviewed;
     private boolean broughtJar;
 
@@ -57,9 +60,10 @@ final class DeployJob implements Job {
         this.activating = jar == null;
         this.jar = jar;
         this.turn = new TurnWait(leading.node(), Reservation.holderOf(release));
-        this.recovery = new TypeRecovery(
-                leading.catalogs()::placement,
-                past -> leading.catalogs().problemsOf(List.of(past)).findAny().isPresent());
+        Predicate<Release> isUnloadable =
+                past -> leading.catalogs().problemsOf(List.of(past)).findAny().isPresent();
+        this.recovery = new TypeRecovery(leading.catalogs()::placement, isUnloadable);
+        this.keyRecovery = new KeyRecovery(leading.catalogs()::placement, isUnloadable);
         this.data = new DataCheck(leading, rereads, activating);
     }
 
@@ -115,7 +119,12 @@ final class DeployJob implements Job {
         }
         cut.whenDiscarded(recovery::restart);
         boolean recovered = activating
-                || recovery.advance(cut.writes(), release, cut.run().regime().version(), cut::want);
+                || (recovery.advance(cut.writes(), release, cut.run().regime().version(), cut::want)
+                        && keyRecovery.advance(
+                                cut.writes(),
+                                cut.run().catalog().placementOf(release.application()),
+                                release,
+                                cut::want));
         Placement placement = recovered ? leading.catalogs().placement(release) : null;
         long givingUpAt = ticket.deadlineAt() - (rereads.isReading(release) ? REPLY_MICROS : 0);
         if (givingUpAt <= leading.node().now() || Jars.find(cut.run().state(), release) == null) {
@@ -156,8 +165,11 @@ final class DeployJob implements Job {
         }
         if (activating) {
             activate(cut, placement);
+            cut.reply(ticket, new Answer(new byte[0]));
+        } else {
+            // With no reservation it still answers in full, by which the deployer tells it from a leader of 0.2.0.
+            cut.reply(ticket, reserves(cut) ? reserve(cut, placement) : agreement(0, false));
         }
-        cut.reply(ticket, !activating && reserves(cut) ? reserve(cut, placement) : new Answer(new byte[0]));
         return true;
     }
 
@@ -179,7 +191,10 @@ final class DeployJob implements Job {
                 .toList();
         new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first, tries)
                 .store(cut.writes());
-        boolean runsAny = Deployment.runsAny(cut.run().state());
+        return agreement(attempt, Deployment.runsAny(cut.run().state()));
+    }
+
+    private static Answer agreement(long attempt, boolean runsAny) {
         return new Answer(new Encoder().i64(attempt).bool(runsAny).toBytes());
     }
 
@@ -266,6 +281,7 @@ final class DeployJob implements Job {
         if (deployed != null) {
             LeftKeys.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
             PastTypes.note(cut.writes(), deployed.program(), cut.run().regime().version());
+            KeyRecovery.note(cut.writes(), deployed.release());
         }
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));

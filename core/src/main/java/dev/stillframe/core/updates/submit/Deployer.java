@@ -53,9 +53,13 @@ public final class Deployer {
         this.tokens = tokens;
     }
 
-    private record Checked(@Nullable Release release, String problem) {}
+    private record Checked(@Nullable Release release, boolean needsFence, String problem) {
+        Checked(@Nullable Release release, String problem) {
+            this(release, false, problem);
+        }
+    }
 
-    /** A group's answer in the first round, from cluster version 3 on. */
+    /** A group's answer in the first round. It says nothing before cluster version 3. */
     private record Reserved(long attempt, boolean runsAny) {}
 
     public static Failure noMemoryFor(byte[] jar, String who) {
@@ -88,7 +92,7 @@ public final class Deployer {
                 deploy(jar, catalogs.spreadOf(release.application()), catalogs, past, done);
                 return;
             }
-            inEveryGroup((groups, then) -> install(groups, release, jar, then), ending(done));
+            inEveryGroup((groups, then) -> install(groups, release, jar, checked.needsFence(), then), ending(done));
         });
     }
 
@@ -104,7 +108,7 @@ public final class Deployer {
         }
         Release release = releases.getFirst();
 
-        install(List.of(group), release, Objects.requireNonNull(state.get(Jars.key(release))), response -> {
+        install(List.of(group), release, Objects.requireNonNull(state.get(Jars.key(release))), false, response -> {
             if (response instanceof Answer) {
                 equip(group, releases.subList(1, releases.size()), state, done);
             } else {
@@ -136,7 +140,8 @@ public final class Deployer {
         });
     }
 
-    private void install(List<Integer> groups, Release release, byte[] jar, Consumer<Response> done) {
+    private void install(
+            List<Integer> groups, Release release, byte[] jar, boolean needsFence, Consumer<Response> done) {
         gather(groups, new Command.Install(release, jar), 0, ROUND_MICROS, (replies, installed) -> {
             List<Failure> failures = failuresAmong(replies);
             List<Reserved> reserved = replies.values().stream()
@@ -146,7 +151,10 @@ public final class Deployer {
                     .map(Decoder::new)
                     .map(in -> new Reserved(in.i64(), in.bool()))
                     .toList();
-            if (failures.isEmpty()) {
+            Failure unfenced = needsFence ? OldLeaders.refusal(replies) : null;
+            if (failures.isEmpty() && unfenced != null) {
+                done.accept(unfenced);
+            } else if (failures.isEmpty()) {
                 boolean anyRuns = reserved.stream().anyMatch(Reserved::runsAny);
                 activate(groups, new Command.Activate(release, anyRuns), installed, done);
             } else if (node.topology().version() < Version.THIRD) {
@@ -288,7 +296,10 @@ public final class Deployer {
                         null,
                         "it uses parts of the JDK, such as MessageDigest, Mac, Normalizer or Currency, which nodes of 0.2.0 cannot load: first run `stillframe upgrade`");
             }
-            return new Checked(new Release(program.name(), hash, spread), "");
+            var release = new Release(program.name(), hash, spread);
+            boolean needsFence = version < Version.THIRD
+                    && OldLeaders.areUnsafeFor(catalogs.latest().placementOf(program.name()), release, program);
+            return new Checked(release, needsFence, "");
         } catch (InvalidApplication e) {
             boolean tooSoon = hasRun && version < Version.THIRD && e.isOverBudget();
             return new Checked(
