@@ -31,9 +31,9 @@ If the pace falls by a third and stays there, as when costly updates wait behind
 
 ## What remains
 
-That breaks P11, as do the remainders of bugs [351](bug-351-overload-leaves-updates-in-doubt.md) and [352](bug-352-slow-burst-outlasts-three-seconds.md).
-The fixer of load (a model) showed it with `excess-refused-late`: 10 of 76 refusals of a burst took up to 2,752 ms, and 395 of 4,000 updates with short deadlines
-ended in `deadline`. With `CONTROL=1` it passes, though a burst of equal updates had refusals of up to 811 ms on two busy cores, where the manual says about 300.
+That breaks P11, as does the remainder of [bug 352](bug-352-slow-burst-outlasts-three-seconds.md). The fixer of load (a model) showed both with
+`excess-refused-late`, where refusals took up to 2,815 ms. With `CONTROL=1` it passes, though a burst of equal updates had refusals of up to 811 ms on two
+busy cores, where the manual says about 300.
 
 Nothing but a run tells what an update costs, so a leader can promise an early refusal only if it keeps no update for longer. That was tried in the
 simulator, with a limit of 300 ms in place of 2.7 s. It refused bursts that fit, which is bug 248 again, and three tests of `AdmissionTest` failed.

@@ -24,5 +24,5 @@ After every cut, `Admission` brings forward the updates that have expired before
 
 ## Cost
 
-One more pass over the queue after each cut that leaves updates over. About 10% of that script's calls still end in `deadline` and not at once in
-`overloaded`, against 2.5% before the fix of bug 248.
+One more pass over the queue after each cut that leaves updates over. About 10% of that script's calls still ended in `deadline` and not at once in
+`overloaded`, against 2.5% before the fix of bug 248. [Bug 386](bug-386-relayed-overload-leaves-doubt.md) ended that.

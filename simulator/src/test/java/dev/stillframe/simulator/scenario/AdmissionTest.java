@@ -130,6 +130,25 @@ class AdmissionTest {
         assertThat(reports).map(report -> stage.await(report).code()).isSubsetOf("ok", "overloaded", "deadline");
     }
 
+    /** A verdict passes through a block, which a slow follower may take over 100 ms to reach. */
+    @ParameterizedTest
+    @ValueSource(ints = {4_000, 6_000})
+    void theExcessOfAFloodWithShortDeadlinesIsOverloaded(int followerMicros) {
+        Stage stage = new Stage(JAR, 1);
+        int leader = stage.cluster.awaitLeader(0).node();
+        stage.cluster.machines().stream()
+                .filter(machine -> machine.node() != leader)
+                .forEach(machine -> machine.processor().slowJobsBy(followerMicros));
+        List<Stage.Reply> reports = new ArrayList<>();
+        for (int key = 0; key < 1_500; key++) {
+            reports.add(stage.startUpdateWithin(900, key % 3, "notes.report", key));
+            stage.runFor(3);
+        }
+
+        assertThat(reports).map(report -> stage.await(report).code()).containsOnly("ok", "overloaded");
+        assertThat(reports).filteredOn(report -> report.code().equals("ok")).hasSizeGreaterThan(400);
+    }
+
     /** The pace of the first second says nothing of the costly ones at the end. */
     @Test
     void aQueueThatWasMisjudgedEndsWithinThreeSeconds() {

@@ -43,6 +43,9 @@ final class Admission {
     /** How long it may wait if that proves wrong, which is therefore how long an overload can outlast its cause. */
     private static final long LONGEST_QUEUE_MICROS = 2_700_000;
 
+    /** What a verdict may take beyond its sender's margin, behind the blocks that a busy group has yet to reproduce. */
+    private static final long VERDICT_MICROS = 200_000;
+
     /** One long run says little about the next few. */
     private static final int LEAST_JUDGED_BY_PACE = 32;
 
@@ -124,7 +127,7 @@ final class Admission {
         for (Job job : updates.jobs()) {
             if (job instanceof CallJob call
                     && call.awaitsFirstTurn()
-                    && (call.deadlineAt() <= now || nextReviewAt - call.arrivedAt() > LONGEST_QUEUE_MICROS)) {
+                    && (latestTurnAt(call) <= now || nextReviewAt - call.arrivedAt() > LONGEST_QUEUE_MICROS)) {
                 call.shed(TOO_MANY);
                 any = true;
             }
@@ -143,7 +146,7 @@ final class Admission {
                 long turnAt = node.now() + LAST_CHANCE_MICROS + ahead * microsEach;
                 if (call.arrivedAt() >= newSince
                         && ahead >= LEAST_JUDGED_BY_PACE
-                        && turnAt > Math.min(call.arrivedAt() + EXPECTED_QUEUE_MICROS, call.deadlineAt())) {
+                        && turnAt > Math.min(call.arrivedAt() + EXPECTED_QUEUE_MICROS, latestTurnAt(call))) {
                     late.add(call);
                 } else {
                     ahead++;
@@ -152,6 +155,11 @@ final class Admission {
         }
         // They overtake none that has begun, since a claim binds only the updates behind it.
         updates.bringForward(late::contains, job -> job instanceof CallJob call && call.awaitsFirstTurn());
+    }
+
+    /** After this, neither its answer nor its refusal might reach its sender in time. */
+    private static long latestTurnAt(CallJob call) {
+        return call.deadlineAt() - Math.clamp((call.deadlineAt() - call.arrivedAt()) / 4, 0, VERDICT_MICROS);
     }
 
     private void refuseLate() {
