@@ -97,10 +97,7 @@ public final class AdminClient implements AutoCloseable {
             Member member = config.member(node);
             JsonNode status = JSON.readTree(body);
             String id = status.path("id").asText(member.id());
-            return id.equals(member.id())
-                    ? new NodeStatus(member, status)
-                    : NodeStatus.down(
-                            member, id + " answers at its address. Is this copy of cluster.toml out of date?");
+            return id.equals(member.id()) ? new NodeStatus(member, status) : NodeStatus.displaced(member, id);
         } catch (ClusterException | IOException e) {
             String reason = ClusterException.reason(e);
             boolean untrusted = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
@@ -249,6 +246,7 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public void forceElection(int node) {
+        survey(node).requireItself();
         succeed(node, request(node, "/v1/admin/force-election").POST(BodyPublishers.noBody()), TIMEOUT);
     }
 

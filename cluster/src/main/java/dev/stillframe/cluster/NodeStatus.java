@@ -33,6 +33,22 @@ public record NodeStatus(Member member, JsonNode json) {
         return status;
     }
 
+    /** Another node of this cluster answers at its address, so it counts as down. */
+    static NodeStatus displaced(Member member, String other) {
+        NodeStatus status = down(member, other + " answers at its address. Is this copy of cluster.toml out of date?");
+        ((ObjectNode) status.json).put("displaced_by", other);
+        return status;
+    }
+
+    /** For a command that is meant for this node alone. */
+    void requireItself() {
+        if (json.has("displaced_by")) {
+            throw new ClusterException(
+                    "nothing was changed: " + json.get("displaced_by").asText() + " answers at the address of "
+                            + member.id() + ". Use the cluster.toml that was last changed");
+        }
+    }
+
     private static NodeStatus without(Member member, String role, String reason) {
         var json = JsonNodeFactory.instance.objectNode().put("role", role).put("height", 0);
         json.putArray("warnings").add("no status: " + reason);

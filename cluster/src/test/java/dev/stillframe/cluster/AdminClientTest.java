@@ -2,6 +2,7 @@ package dev.stillframe.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -13,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AdminClientTest {
-    /** A backup would save that node's group under this one's name. */
+    /** A backup would save that node's group under this one's name, and an election would be forced on it. */
     @ParameterizedTest
     @CsvSource({"g0-r0, false", "g1-r0, true"})
     void aNodeIsDownIfAnotherAnswersAtItsAddress(String answering, boolean down, @TempDir Path dir) throws IOException {
@@ -31,6 +32,9 @@ class AdminClientTest {
         server.start();
         try (var admin = new AdminClient(folder)) {
             assertThat(admin.status(0).isDown()).isEqualTo(down);
+            assertThat(catchThrowable(() -> admin.forceElection(0)) != null)
+                    .as("a forced election is refused")
+                    .isEqualTo(down);
         } finally {
             server.stop(0);
         }

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ public final class UnknownFields {
     /** What a value looks like to the running version, once it has been read. */
     private record Look(Codec codec, ByteBuffer bytes) {}
 
+    /** A value that reading has changed, and what was stored. */
+    private record Unpaired(Held now, StoredValue old) {}
+
     /** A part of a value, and its bytes. */
     private record Held(Codec codec, Object value, StoredValue stored) {}
 
@@ -48,6 +52,9 @@ public final class UnknownFields {
 
     /** What each record that the run has made took over when it was put. Nothing tells for one that was put in several places. */
     private final IdentityHashMap<Object, Optional<Map<Integer, StoredValue>>> put = new IdentityHashMap<>(1);
+
+    /** By each of their records. Pairing runs constructors, so it waits until one is put or sent. */
+    private final IdentityHashMap<Object, Unpaired> unpaired = new IdentityHashMap<>(1);
 
     private final Set<Object> mayHaveZeroes = Collections.newSetFromMap(new IdentityHashMap<>(1));
 
@@ -98,6 +105,9 @@ public final class UnknownFields {
         }
         indexReads();
         var held = new Held(codec, value, StoredValue.of(codec, bytes));
+        if (!unpaired.isEmpty()) {
+            forEachRecord(held, this::pairRowOf);
+        }
         restoreOwn(held);
         inherit(held, before, account);
         return held.stored().toBytes(true);
@@ -141,17 +151,28 @@ public final class UnknownFields {
         boolean unchanged = Arrays.equals(again, stored.toBytes(false));
         var held = new Held(read.codec(), read.value(), unchanged ? stored : StoredValue.of(read.codec(), again));
         if (!own) {
-            doubt(held);
+            forEachRecord(held, mayHaveZeroes::add);
         } else if (unchanged) {
             index(held);
         } else {
-            pair(held, stored);
+            var row = new Unpaired(held, stored);
+            forEachRecord(held, value -> unpaired.put(value, row));
         }
     }
 
-    private void doubt(Held held) {
-        mayHaveZeroes.add(held.value());
-        partsOf(held).values().forEach(this::doubt);
+    private static void forEachRecord(Held held, Consumer<Object> action) {
+        if (held.stored().record != null) {
+            action.accept(held.value());
+        }
+        inside(held).forEach(part -> forEachRecord(part, action));
+    }
+
+    private void pairRowOf(Object record) {
+        Unpaired row = unpaired.get(record);
+        if (row != null) {
+            forEachRecord(row.now(), unpaired::remove);
+            pair(row.now(), row.old());
+        }
     }
 
     /** Reading has changed something, so a value's parts may no longer lie where their bytes do. */
@@ -167,17 +188,17 @@ public final class UnknownFields {
 
     /** @param inOrder whether those that look alike have kept their order. The parts of what finds no partner are tried together */
     private void pairByLooks(List<Held> nows, List<StoredValue> olds, boolean inOrder) {
-        Map<Look, List<Held>> unpaired = new LinkedHashMap<>();
+        Map<Look, List<Held>> free = new LinkedHashMap<>();
         nows.forEach(now ->
-                unpaired.computeIfAbsent(looksOf(now), _ -> new ArrayList<>()).add(now));
+                free.computeIfAbsent(looksOf(now), _ -> new ArrayList<>()).add(now));
         Map<Look, List<StoredValue>> stored = new LinkedHashMap<>();
         olds.forEach(old ->
                 stored.computeIfAbsent(looksOf(old), _ -> new ArrayList<>()).add(old));
         List<StoredValue> left = new ArrayList<>();
         stored.forEach((look, alike) -> {
-            List<Held> partners = unpaired.getOrDefault(look, List.of());
+            List<Held> partners = free.getOrDefault(look, List.of());
             if (partners.size() == alike.size() && (inOrder || alike.size() == 1)) {
-                unpaired.remove(look);
+                free.remove(look);
                 for (int i = 0; i < alike.size(); i++) {
                     pair(partners.get(i), alike.get(i));
                 }
@@ -187,7 +208,7 @@ public final class UnknownFields {
         });
         if (!left.isEmpty()) {
             pairByLooks(
-                    unpaired.values().stream()
+                    free.values().stream()
                             .flatMap(List::stream)
                             .flatMap(UnknownFields::inside)
                             .toList(),

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +139,37 @@ class UnknownFieldsTest {
                         .map(line -> line.sku() + line.count() + line.off())
                         .toList();
         return hidden.doubtfulTags().isEmpty() ? String.join(" ", after) : "doubt";
+    }
+
+    record Filled(String unit) {
+        static final AtomicInteger MADE = new AtomicInteger();
+
+        Filled {
+            MADE.incrementAndGet();
+            unit = unit == null ? "each" : unit;
+        }
+    }
+
+    record Order(List<Filled> lines) {}
+
+    record Written(List<New.Card> lines) {}
+
+    @Test
+    void aRowThatReadingChangedIsReadAgainOnlyIfAPartOfItIsPut() throws UnsupportedTypeException {
+        Codec order = codecs.of(Order.class);
+        byte[] row = codecs.of(Written.class).toBytes(new Written(List.of(new New.Card(1, "a"))));
+        Object last = null;
+        for (int read = 0; read < 100; read++) {
+            last = order.fromBytes(row);
+            run.note(order, last, row, UnknownFields.Source.ROW);
+        }
+        int before = Filled.MADE.get();
+
+        byte[] restored = run.restore(order, last, order.toBytes(last), null, null);
+
+        assertThat(Filled.MADE.get() - before).isLessThan(10);
+        assertThat(((Written) codecs.of(Written.class).fromBytes(restored)).lines())
+                .containsExactly(new New.Card(1, "a"));
     }
 
     private Old.Cart read(byte[] row) {
