@@ -12,11 +12,11 @@ A value counted as moved once its index had changed.
 
 ## Fix
 
-It counts as moved only if no equal value is left in that list.
+It counts as moved only if no equal value is left in that list, or comes back to it.
 
 ## Test
 
-The case `slide` of `HiddenFieldsTest.aCopyIsRefusedEvenIfTheRowIsChangedToo`, seen to fail without the fix.
+The cases `slide` and `bounce` of `HiddenFieldsTest.aCopyIsRefusedEvenIfTheRowIsChangedToo`, seen to fail without the fix.
 
 ## Scripts
 

@@ -140,6 +140,8 @@ public final class HiddenValues {
             stayed.merge(found, 1, Integer::sum);
             near.add(found.anywhereInItsLists());
         });
+        moved.removeIf(
+                back -> back.row().equals(writtenRow) && near.contains(back.at().anywhereInItsLists()));
         locate(codec, before, found -> {
             if (stayed.merge(found, -1, Integer::sum) < 0) {
                 displaced.add(found.value());

@@ -65,6 +65,12 @@ final class StoredValue {
                 parts.values().stream().flatMapToInt(StoredValue::unknownTags));
     }
 
+    /** As {@link #parts}, but a map's values by their places. */
+    Map<Integer, StoredValue> contents() {
+        StoredValue holder = isMap ? parts.get(0) : this;
+        return holder == null ? Map.of() : holder.parts;
+    }
+
     /** A map's keys, each as its bytes. */
     List<ByteBuffer> keys() {
         List<ByteBuffer> keys = new ArrayList<>();

@@ -8,15 +8,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,25 +31,13 @@ public final class UnknownFields {
 
     private record Read(Codec codec, Object value, byte[] bytes, Source source) {}
 
-    /** What a value looks like to the running version, once it has been read. */
-    private record Look(Codec codec, ByteBuffer bytes) {}
-
-    /** A value that reading has changed, and what was stored. */
-    private record Unpaired(Held now, StoredValue old) {}
-
-    /** A part of a value, and its bytes. */
-    private record Held(Codec codec, Object value, StoredValue stored) {}
-
     /** Kept as they are until a write needs them. The run's limit on allocation bounds them. */
     private final List<Read> reads = new ArrayList<>();
 
-    private final IdentityHashMap<Object, StoredValue> origins = new IdentityHashMap<>(1);
+    private final Origins origins = new Origins();
 
     /** What each record that the run has made took over when it was put. Nothing tells for one that was put in several places. */
     private final IdentityHashMap<Object, Optional<Map<Integer, StoredValue>>> put = new IdentityHashMap<>(1);
-
-    /** By each of their records. Pairing runs constructors, so it waits until one is put or sent. */
-    private final IdentityHashMap<Object, Unpaired> unpaired = new IdentityHashMap<>(1);
 
     private final Set<Object> mayHaveZeroes = Collections.newSetFromMap(new IdentityHashMap<>(1));
 
@@ -105,9 +88,7 @@ public final class UnknownFields {
         }
         indexReads();
         var held = new Held(codec, value, StoredValue.of(codec, bytes));
-        if (!unpaired.isEmpty()) {
-            forEachRecord(held, this::pairRowOf);
-        }
+        origins.findFor(held);
         restoreOwn(held);
         inherit(held, before, account);
         return held.stored().toBytes(true);
@@ -151,101 +132,18 @@ public final class UnknownFields {
         boolean unchanged = Arrays.equals(again, stored.toBytes(false));
         var held = new Held(read.codec(), read.value(), unchanged ? stored : StoredValue.of(read.codec(), again));
         if (!own) {
-            forEachRecord(held, mayHaveZeroes::add);
+            held.forEachRecord(record -> mayHaveZeroes.add(record.value()));
         } else if (unchanged) {
-            index(held);
+            origins.add(held);
         } else {
-            var row = new Unpaired(held, stored);
-            forEachRecord(held, value -> unpaired.put(value, row));
+            origins.addChanged(held, stored);
         }
-    }
-
-    private static void forEachRecord(Held held, Consumer<Object> action) {
-        if (held.stored().record != null) {
-            action.accept(held.value());
-        }
-        inside(held).forEach(part -> forEachRecord(part, action));
-    }
-
-    private void pairRowOf(Object record) {
-        Unpaired row = unpaired.get(record);
-        if (row != null) {
-            forEachRecord(row.now(), unpaired::remove);
-            pair(row.now(), row.old());
-        }
-    }
-
-    /** Reading has changed something, so a value's parts may no longer lie where their bytes do. */
-    private void pair(Held now, StoredValue old) {
-        if (old.record != null) {
-            origins.put(now.value(), old);
-        }
-        pairByLooks(
-                inside(now).toList(),
-                inside(old).toList(),
-                now.stored().record != null || looksOf(old).equals(looksOf(now)));
-    }
-
-    /** @param inOrder whether those that look alike have kept their order. The parts of what finds no partner are tried together */
-    private void pairByLooks(List<Held> nows, List<StoredValue> olds, boolean inOrder) {
-        Map<Look, List<Held>> free = new LinkedHashMap<>();
-        nows.forEach(now ->
-                free.computeIfAbsent(looksOf(now), _ -> new ArrayList<>()).add(now));
-        Map<Look, List<StoredValue>> stored = new LinkedHashMap<>();
-        olds.forEach(old ->
-                stored.computeIfAbsent(looksOf(old), _ -> new ArrayList<>()).add(old));
-        List<StoredValue> left = new ArrayList<>();
-        stored.forEach((look, alike) -> {
-            List<Held> partners = free.getOrDefault(look, List.of());
-            if (partners.size() == alike.size() && (inOrder || alike.size() == 1)) {
-                free.remove(look);
-                for (int i = 0; i < alike.size(); i++) {
-                    pair(partners.get(i), alike.get(i));
-                }
-            } else {
-                alike.stream().flatMap(UnknownFields::inside).forEach(left::add);
-            }
-        });
-        if (!left.isEmpty()) {
-            pairByLooks(
-                    free.values().stream()
-                            .flatMap(List::stream)
-                            .flatMap(UnknownFields::inside)
-                            .toList(),
-                    left,
-                    false);
-        }
-    }
-
-    private static Look looksOf(Held now) {
-        return new Look(now.codec(), ByteBuffer.wrap(now.stored().toBytes(false)));
-    }
-
-    private static Look looksOf(StoredValue old) {
-        Codec codec = Objects.requireNonNull(old.codec);
-        return new Look(codec, ByteBuffer.wrap(codec.toBytes(codec.fromBytes(old.toBytes(false)))));
-    }
-
-    /** Its parts that may hold records, in order. */
-    private static Stream<Held> inside(Held now) {
-        return new TreeMap<>(partsOf(now)).values().stream().filter(part -> part.stored().codec != null);
-    }
-
-    private static Stream<StoredValue> inside(StoredValue old) {
-        return (old.isMap ? valuesOf(old) : old.parts).values().stream().filter(part -> part.codec != null);
-    }
-
-    private void index(Held held) {
-        if (held.stored().record != null) {
-            origins.put(held.value(), held.stored());
-        }
-        partsOf(held).values().forEach(this::index);
     }
 
     /** Gives each record that was read what it had then. */
     private void restoreOwn(Held held) {
         StoredValue origin = origins.get(held.value());
-        partsOf(held).values().forEach(this::restoreOwn);
+        held.parts().values().forEach(this::restoreOwn);
         if (origin != null && origin.record == held.stored().record) {
             held.stored().unknown.putAll(origin.unknown);
         }
@@ -254,9 +152,10 @@ public final class UnknownFields {
     /** Gives each record that was made anew what the one in its place had. */
     private void inherit(Held held, @Nullable StoredValue replaced, @Nullable HiddenValues account) {
         StoredValue stored = held.stored();
-        StoredValue before = origins.getOrDefault(held.value(), replaced);
+        StoredValue origin = origins.get(held.value());
+        StoredValue before = origin != null ? origin : replaced;
         before = before != null && before.record == stored.record ? before : null;
-        if (account != null && origins.containsKey(held.value())) {
+        if (account != null && origin != null) {
             allMade = false;
             if (before != null && !before.unknown.isEmpty()) {
                 account.noteKept(before);
@@ -279,7 +178,7 @@ public final class UnknownFields {
                 notePut(held.value(), before == null ? Map.of() : Map.copyOf(before.unknown));
             }
         }
-        Map<Integer, Held> parts = partsOf(held);
+        Map<Integer, Held> parts = held.parts();
         Map<Integer, StoredValue> sources = Map.of();
         if (before != null) {
             stored.unknown.putAll(before.unknown);
@@ -314,56 +213,14 @@ public final class UnknownFields {
         Map<ByteBuffer, StoredValue> old = before.entries();
         Map<Integer, StoredValue> sources = new HashMap<>();
         List<ByteBuffer> keys = after.keys();
-        valuesOf(after).keySet().forEach(place -> sources.computeIfAbsent(place, _ -> old.get(keys.get(place))));
+        after.contents().keySet().forEach(place -> sources.computeIfAbsent(place, _ -> old.get(keys.get(place))));
         return sources;
     }
 
     private Map<Integer, StoredValue> byItem(StoredValue before, StoredValue after, Map<Integer, Held> items) {
         return ItemPairs.of(List.copyOf(before.parts.values()), List.copyOf(after.parts.values()), place -> {
             Held item = items.get(place);
-            return item == null || origins.containsKey(item.value());
+            return item == null || origins.get(item.value()) != null;
         });
-    }
-
-    private static Map<Integer, StoredValue> valuesOf(StoredValue map) {
-        StoredValue values = map.parts.get(0);
-        return values == null ? Map.of() : values.parts;
-    }
-
-    /** Those that are not null, by tag or by place. */
-    private static Map<Integer, Held> partsOf(Held held) {
-        Map<Integer, Held> parts = new HashMap<>();
-        StoredValue stored = held.stored();
-        RecordCodec record = stored.record;
-        if (record != null) {
-            for (Component field : record.byTag()) {
-                Object value = record.access.get(held.value(), field.index());
-                add(parts, field.tag(), field.codec(), value, stored.parts);
-            }
-        } else if (!stored.parts.isEmpty()) {
-            Codec codec = held.codec() instanceof MapCodec map ? map.value : StoredValue.contentOf(held.codec());
-            Map<Integer, StoredValue> places = held.codec() instanceof MapCodec ? valuesOf(stored) : stored.parts;
-            Object[] items = switch (held.codec()) {
-                case MapCodec map -> map.valuesOf((Map<?, ?>) held.value()).toArray();
-                case ListCodec _ -> ((List<?>) held.value()).toArray();
-                default -> ((Optional<?>) held.value()).stream().toArray();
-            };
-            for (int place = 0; place < items.length; place++) {
-                add(parts, place, codec, items[place], places);
-            }
-        }
-        return parts;
-    }
-
-    private static void add(
-            Map<Integer, Held> parts,
-            int label,
-            Codec codec,
-            @Nullable Object value,
-            Map<Integer, StoredValue> stored) {
-        StoredValue part = stored.get(label);
-        if (value != null && part != null) {
-            parts.put(label, new Held(codec, value, part));
-        }
     }
 }

@@ -79,6 +79,19 @@ final class Protocols {
         this.proofs = new Proofs(node, own, tokens);
         this.reads = new Reads(
                 node,
-                new Reads.Parts(store, frames, fetches, catalogs, submissions::barrier, proofs, own, feeds::isWarm));
+                new Reads.Parts(
+                        store,
+                        frames,
+                        fetches,
+                        catalogs,
+                        submissions::barrier,
+                        proofs,
+                        own,
+                        feeds::isWarm,
+                        this::isLeaderless));
+    }
+
+    private boolean isLeaderless() {
+        return voter != null && voter.replication.raft.leader() < 0;
     }
 }

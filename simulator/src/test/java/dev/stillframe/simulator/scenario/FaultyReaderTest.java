@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
 import java.util.ArrayList;
@@ -68,6 +69,18 @@ class FaultyReaderTest {
                         .filter(voter -> voter.replica().counters().get(Counter.SUB_READS) > 0)
                         .count())
                 .isBetween(1L, 6L);
+    }
+
+    @Test
+    void oneThatIsCutOffFromItsGroupGivesARelayedProofBack() {
+        var small = new Stage(JAR, new Topology(2, 3).withReaders(List.of(1)), Limits.DEFAULTS, 256 << 20, 1);
+        small.runFor(3_000);
+        small.cluster.network().add(LinkFault.cut(Set.of(1), Set.of(0, 2)));
+
+        Stage.Reply reply = small.read(3, "front.page", 0, Consistency.FRAME, true);
+
+        assertThat(reply.code()).isEqualTo("ok");
+        assertThat(reply.tookMicros()).as("of its deadline of 1 s").isLessThan(800_000);
     }
 
     /** Gives each reader a page every 5 ms, and returns those of the readers that are well. */

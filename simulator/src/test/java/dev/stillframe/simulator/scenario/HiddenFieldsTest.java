@@ -47,7 +47,7 @@ class HiddenFieldsTest {
                     cx.put(BOARDS, 1, new Board(List.of(List.of(all.get(0)), List.of(all.get(1)))));
                 }
                 @Exposed public static void run(Update cx, String what) {
-                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|count|mail|fresh|add|ship|draft|note|timed|echo|early|twin|pay|alike|file|share|beside|along|among|slide") ? null : cx.get(LISTS, 1).orElseThrow().all();
+                    List<Line> all = what.matches("renumber|rename|rekey|undo|keep|stack|reuse|sell|stage|restage|count|mail|fresh|add|ship|draft|note|timed|echo|early|twin|pay|alike|file|share|beside|along|among|slide|bounce") ? null : cx.get(LISTS, 1).orElseThrow().all();
                     List<List<Item>> columns = what.matches("stack|add") ? cx.get(BOARDS, 1).orElseThrow().columns() : null;
                     switch (what) {
                         case "renumber" -> cx.put(LISTS, 2, new Lines(List.of(line(1, "lamp", "", 0), line(2, "mug", "", 0))));
@@ -121,6 +121,12 @@ class HiddenFieldsTest {
                             List<Line> both = cx.get(LISTS, 6).orElseThrow().all();
                             cx.put(LISTS, 6, new Lines(both.subList(1, 2)));
                             cx.put(DRAFTS, 1, line(both.get(1).number(), "quill", "", 0));
+                        }
+                        case "bounce" -> {
+                            Lines both = cx.get(LISTS, 6).orElseThrow();
+                            cx.put(LISTS, 6, new Lines(List.of()));
+                            cx.put(LISTS, 6, both);
+                            cx.put(DRAFTS, 1, line(both.all().get(1).number(), "quill", "", 0));
                         }
                         case "share" -> {
                             Line fresh = line(3, "nib", "", 0);
@@ -220,7 +226,9 @@ class HiddenFieldsTest {
 
     /** One successor in the old record's place does not account for a second copy. */
     @ParameterizedTest
-    @ValueSource(strings = {"draft", "note", "timed", "early", "twin", "alike", "beside", "along", "among", "slide"})
+    @ValueSource(
+            strings = {"draft", "note", "timed", "early", "twin", "alike", "beside", "along", "among", "slide", "bounce"
+            })
     void aCopyIsRefusedEvenIfTheRowIsChangedToo(String what) {
         aRecordThatMayBeAnOldOneRemadeIsRefused(what);
     }

@@ -32,6 +32,7 @@ public final class Reads {
      *
      * @param own null on a node that has no group
      * @param isFilled whether the store holds what it should
+     * @param isLeaderless whether it is a replica that hears no leader
      */
     public record Parts(
             Store store,
@@ -41,7 +42,8 @@ public final class Reads {
             Barriers barriers,
             Proofs proofs,
             @Nullable OwnRows own,
-            BooleanSupplier isFilled) {}
+            BooleanSupplier isFilled,
+            BooleanSupplier isLeaderless) {}
 
     /** All that reads need of updates, which are built on them. */
     @FunctionalInterface
@@ -119,7 +121,8 @@ public final class Reads {
                 node,
                 parts.own(),
                 assignments,
-                () -> frames.isPrompt() && parts.isFilled().getAsBoolean() && !rehearsal.isUnderWay());
+                () -> frames.isPrompt() && parts.isFilled().getAsBoolean() && !rehearsal.isUnderWay(),
+                parts.isLeaderless());
         this.inquiries = new Inquiries(this);
     }
 

@@ -3,8 +3,8 @@ package dev.stillframe.core.reads.read;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.reads.fetch.OwnRows;
 import dev.stillframe.core.runtime.node.Node;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +16,18 @@ final class RelayServer {
     private final @Nullable OwnRows own;
     private final Assignments assignments;
     private final BooleanSupplier isReady;
+    private final BooleanSupplier isLeaderless;
 
     /** Bounded by what the intakes admit. */
-    private final Set<Key> open = new HashSet<>();
+    private final Map<Key, Work> open = new HashMap<>();
 
-    RelayServer(Node node, @Nullable OwnRows own, Assignments assignments, BooleanSupplier isReady) {
+    RelayServer(
+            Node node,
+            @Nullable OwnRows own,
+            Assignments assignments,
+            BooleanSupplier isReady,
+            BooleanSupplier isLeaderless) {
+        this.isLeaderless = isLeaderless;
         this.isReady = isReady;
         this.node = node;
         this.own = own;
@@ -30,12 +37,15 @@ final class RelayServer {
     void receive(int from, Relay relay) {
         Key key = new Key(from, relay.id());
         Work work = relay.work();
-        if (open.contains(key) || (relay.isProbe() && isReady.getAsBoolean())) {
+        if (open.get(key) instanceof Work.Read read && read.request().proof() && isLeaderless.getAsBoolean()) {
+            // It may have lost the links to its group's signers, and would go on asking them until the deadline.
+            answer(key, new Outcome.Declined());
+        } else if (open.containsKey(key) || (relay.isProbe() && isReady.getAsBoolean())) {
             answer(key, null);
         } else if (work == null || !isFitFor(work)) {
             answer(key, new Outcome.Declined());
         } else {
-            open.add(key);
+            open.put(key, work);
             long longestMicros = Math.max(
                     node.limits().micros(Limit.MAX_DEADLINE_MS), node.limits().micros(Limit.UPDATE_DEADLINE_MS));
             long deadlineAt = node.now() + Math.clamp(relay.allowedMicros(), 0, longestMicros);
