@@ -254,6 +254,19 @@ class StrainedFollowerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void soDoesOneThatIsAskedAfterASilentReplica(int silent) {
+        Stage stage = withOnePage(3);
+        Topology topology = stage.cluster.topology();
+        Set<Integer> slow = Set.of(topology.node(home(stage), (silent + 1) % 3));
+        int door = door(stage);
+        stage.cluster.network().add(LinkFault.cut(Set.of(topology.node(home(stage), silent)), Set.of(door)));
+        pageOverSlowLinks(stage, slow, 6_000);
+
+        assertThat(pageOverSlowLinks(stage, slow, 6_000)).isInstanceOf(Answer.class);
+    }
+
     private Stage withOnePage(int replicas) {
         Stage stage = new Stage(JAR, new Topology(2, replicas), Limits.DEFAULTS, 256 << 20, 1);
         stage.update(0, "desk.mark", 2_000).result();

@@ -24,10 +24,6 @@ final class Informants {
 
     /** Another replica may have a faster link. */
     void passOver(int peer) {
-        int group = node.topology().groupOf(peer);
-        int replica = node.topology().replicaOf(peer);
-        if (firstOf(group) % node.topology().voting() == replica) {
-            byGroup.put(group, replica + 1);
-        }
+        byGroup.put(node.topology().groupOf(peer), node.topology().replicaOf(peer) + 1);
     }
 }
