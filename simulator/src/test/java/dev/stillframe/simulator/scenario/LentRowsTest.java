@@ -25,6 +25,14 @@ class LentRowsTest {
                     for (int key = from; key < from + 100; key++) { cx.put(READINGS, key, "x".repeat(%d)); }
                 }
 
+                static final Table<Integer, Integer> TICKS = Table.of("ticks", Integer.class, Integer.class);
+
+                @Exposed public static void tick(Update cx, int from) {
+                    for (int key = from; key < from + 5_000; key++) { cx.put(TICKS, key, 1); }
+                }
+
+                @Exposed public static int ticks(Read cx) { return cx.scan(TICKS, null, null, 100_000).size(); }
+                @Exposed public static int priced(Read cx) { return ticks(cx) * cx.call(Rates::get, 0); }
                 @Exposed public static int count(Read cx) { return cx.scan(READINGS, null, null, 10_000).size(); }
                 @Exposed public static int bill(Read cx) { return count(cx) * cx.call(Rates::get, 0); }
             }
@@ -35,6 +43,23 @@ class LentRowsTest {
                 public static int get(Read cx, int key) { return cx.get(RATES, key).orElse(1); }
             }
             """.formatted(ROW_BYTES));
+
+    /** Their objects take several times their bytes. */
+    @Test
+    void smallRowsThatAReadHoldsCountWithTheirObjects() {
+        Stage stage = new Stage(JAR, new Topology(2, 1), Limits.DEFAULTS, 80 << 20, 1);
+        int home = stage.cluster.machine(0).replica().status().services().get("meters");
+        for (int from = 0; from < 50_000; from += 5_000) {
+            stage.update(home, "meters.tick", from).result();
+        }
+        stage.cluster.network().add(LinkFault.lag(Set.of(home), Set.of(1 - home), 300_000));
+        Stage.Reply holder = stage.startRead(home, "meters.priced", "{}");
+        stage.runFor(100);
+
+        assertThat(stage.read(home, "meters.ticks", "{}").outcome()).isEqualTo("overloaded");
+        stage.await(holder);
+        assertThat(stage.read(home, "meters.ticks", "{}").outcome()).as("alone").isEqualTo("50000");
+    }
 
     @Test
     void aScanThatFindsNoRoomIsRefusedBeforeItIsCopied() {

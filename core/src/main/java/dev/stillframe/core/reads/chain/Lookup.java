@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One row or range that a chain lacks. It is filled or failed once, on the chain's thread. */
 public final class Lookup {
+    /** What an {@link Entry} and its two arrays take beside their contents. */
+    private static final long ENTRY_BYTES = 64;
+
     private final ChainState chain;
     private final Reading reading;
     private final boolean scans;
@@ -78,7 +81,7 @@ public final class Lookup {
     public void fill(List<Entry> rows, long atHeight, int node) {
         if (isWanted()) {
             entries = rows;
-            filled(heapBytesOf(rows), atHeight, node);
+            filled(heapBytesOf(rows) + ENTRY_BYTES * rows.size(), atHeight, node);
         }
     }
 
@@ -90,7 +93,7 @@ public final class Lookup {
         if (known && copies.areWhole()) {
             fill(copies.rows(), atHeight, node);
         } else if (known) {
-            chain.holdFetched(copies.heapBytes());
+            chain.holdFetched(copies.heapBytes() + ENTRY_BYTES * copies.count());
             chain.abortAsFull();
         }
         return known;
