@@ -27,4 +27,4 @@ retries them under the newer version.
 ## Cost
 
 One more value in a message's last byte, from cluster version 3. More messages fail during a rollback: those that the old version sent before the newer
-one first ran, those that mix stored and new records, and callbacks, if they are put over a hidden value.
+one first ran, those that mix stored and new records, and callbacks' contexts, if they are put over a hidden value.

@@ -24,4 +24,4 @@ The recipe of such a key has the method's argument type.
 
 ## Cost
 
-None of such a record's type arguments can change or be renamed.
+None of such a record's type arguments can change its kind, or its class if that is the JDK's.

@@ -8,8 +8,10 @@ import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.OutsideCalls;
 import dev.stillframe.core.sandbox.Sandbox;
 import dev.stillframe.core.sandbox.ShardNumbers;
+import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -187,9 +189,22 @@ public final class Program {
     KeyRecipe recipeOf(Type argument, @Nullable RecordComponent component, Class<?> key) {
         Map<String, Set<String>> recipes = recipesOf(component, key);
         if (recipes.getOrDefault("", Set.of()).contains(Sandbox.GENERIC)) {
-            recipes.put(Sandbox.GENERIC, Set.of(argument.getTypeName()));
+            recipes.put(Sandbox.GENERIC, Set.of(outlineOf(argument)));
         }
         return new KeyRecipe(recipes);
+    }
+
+    /** The jar's classes count only by their kind, as their names may change. */
+    private static String outlineOf(Type type) {
+        return switch (type) {
+            case ParameterizedType generic ->
+                outlineOf(generic.getRawType())
+                        + Arrays.stream(generic.getActualTypeArguments())
+                                .map(Program::outlineOf)
+                                .toList();
+            case Class<?> own when !own.isArray() && !own.getModule().isNamed() -> own.isEnum() ? "enum" : "record";
+            default -> type.getTypeName();
+        };
     }
 
     boolean mayRefuse(Codec reader, Codec other) {

@@ -1,12 +1,15 @@
 package dev.stillframe.core.codec;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,33 +70,37 @@ final class Origins {
 
     /** @param inOrder whether those that look alike have kept their order. The parts of what finds no partner are tried together */
     private void pairByLooks(List<Held> nows, List<StoredValue> olds, boolean inOrder) {
-        Map<Look, List<Held>> free = new LinkedHashMap<>();
-        nows.forEach(now ->
-                free.computeIfAbsent(looksOf(now), _ -> new ArrayList<>()).add(now));
-        Map<Look, List<StoredValue>> stored = new LinkedHashMap<>();
-        olds.forEach(old ->
-                stored.computeIfAbsent(looksOf(old), _ -> new ArrayList<>()).add(old));
-        List<StoredValue> left = new ArrayList<>();
-        stored.forEach((look, alike) -> {
-            List<Held> partners = free.getOrDefault(look, List.of());
-            if (partners.size() == alike.size() && (inOrder || alike.size() == 1)) {
-                free.remove(look);
-                for (int i = 0; i < alike.size(); i++) {
-                    pair(partners.get(i), alike.get(i));
-                }
-            } else {
-                alike.stream().flatMap(Origins::inside).forEach(left::add);
+        Map<Look, List<Integer>> places = placesOf(nows, Origins::looksOf);
+        Map<Integer, Integer> partners = new TreeMap<>();
+        placesOf(olds, Origins::looksOf).forEach((look, alike) -> {
+            List<Integer> found = places.getOrDefault(look, List.of());
+            for (int i = 0; found.size() == alike.size() && (inOrder || alike.size() == 1) && i < alike.size(); i++) {
+                partners.put(found.get(i), alike.get(i));
             }
         });
-        if (!left.isEmpty()) {
-            pairByLooks(
-                    free.values().stream()
-                            .flatMap(List::stream)
-                            .flatMap(Held::inside)
-                            .toList(),
-                    left,
-                    false);
+        if (partners.size() < Math.min(nows.size(), olds.size())) {
+            // A constructor has remade some, so one that looks like another place's may do so by chance.
+            partners.entrySet().removeIf(each -> !each.getKey().equals(each.getValue()));
         }
+        partners.forEach((now, old) -> pair(nows.get(now), olds.get(old)));
+        List<StoredValue> left = without(olds, Set.copyOf(partners.values()))
+                .flatMap(Origins::inside)
+                .toList();
+        if (!left.isEmpty()) {
+            pairByLooks(without(nows, partners.keySet()).flatMap(Held::inside).toList(), left, false);
+        }
+    }
+
+    private static <T> Map<Look, List<Integer>> placesOf(List<T> parts, Function<T, Look> looks) {
+        return IntStream.range(0, parts.size())
+                .boxed()
+                .collect(Collectors.groupingBy(place -> looks.apply(parts.get(place))));
+    }
+
+    private static <T> Stream<T> without(List<T> parts, Set<Integer> places) {
+        return IntStream.range(0, parts.size())
+                .filter(place -> !places.contains(place))
+                .mapToObj(parts::get);
     }
 
     private static Look looksOf(Held now) {

@@ -192,6 +192,20 @@ class AlteredShardKeysTest {
                 .hasSize(obstacles);
     }
 
+    @Test
+    void aGenericRecordsArgumentsMayBeRenamed() throws InvalidApplication {
+        String source = """
+                record ForUser<T>(@ShardKey String user, T body) { ForUser { if (user == null) user = "guest"; } } record Note(int id) {}
+                @Application(name = "site", services = Pages.class) @Service(name = "pages", shards = 2) class Pages {
+                    @Exposed public static void view(Update cx, ForUser<Note> page) {}
+                }
+                """;
+        Program renamed = Program.load(TestJars.compile(source.replace("Note", "Memo")), 1);
+
+        assertThat(renamed.incompatibilities(Program.load(TestJars.compile(source), 1), false, true))
+                .isEmpty();
+    }
+
     private static Program keyedByPart(String body, String types) throws InvalidApplication {
         return Program.load(TestJars.compile("""
                 record Account(@ShardKey String key, String name, Part part, Set<String> tags) { Account { %s } } %s

@@ -20,6 +20,11 @@ final class RequestDecoder extends HttpRequestDecoder {
     /** The slowest link that the clients allow for. */
     private static final int MIN_BYTES_PER_S = 8_000;
 
+    /** A client that sends nothing for this long has probably gone, so the room that it holds earns it less time. */
+    private static final int SILENCE_S = 15;
+
+    private static final int SILENT_BYTES_PER_S = 64 << 10;
+
     static final Reply TOO_SLOW = Reply.failure(
             408,
             Code.BAD_REQUEST,
@@ -28,6 +33,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     private boolean midRequest;
     private long bytes;
     private int seconds;
+    private int silentSeconds;
 
     RequestDecoder() {
         super(new HttpDecoderConfig()
@@ -56,6 +62,7 @@ final class RequestDecoder extends HttpRequestDecoder {
             return;
         }
         int before = in.readableBytes();
+        silentSeconds = 0;
         super.decode(context, in, out);
         midRequest = out.isEmpty() || !(out.get(out.size() - 1) instanceof LastHttpContent);
         bytes = midRequest ? bytes + before - in.readableBytes() : 0;
@@ -76,6 +83,10 @@ final class RequestDecoder extends HttpRequestDecoder {
 
     /** Counts one more second of waiting for the client, and returns whether that was one too many. */
     boolean waitedTooLong() {
-        return midRequest && ++seconds > GRACE_S + bytes / MIN_BYTES_PER_S;
+        if (!midRequest) {
+            return false;
+        }
+        int rate = ++silentSeconds > SILENCE_S ? SILENT_BYTES_PER_S : MIN_BYTES_PER_S;
+        return ++seconds > GRACE_S + bytes / rate;
     }
 }

@@ -188,6 +188,19 @@ class HttpServerTest {
     }
 
     @Test
+    void anUploadThatHasFallenSilentIsEndedSoon() {
+        var gone = new Client()
+                .send(post("/echo", "<1>")
+                        + post("/echo", "x".repeat(60_000) + "<2>").replace("<2>", ""));
+        gone.await("<1>");
+        IntStream.range(0, 100).forEach(_ -> transport.loop().runNow());
+
+        IntStream.range(0, 16).forEach(_ -> server.sweep());
+
+        assertThat(gone.awaitClose()).contains("408");
+    }
+
+    @Test
     void anUploadHasAsLongAsTheClientsAllowForItAndNoLonger() {
         String begun = post("/echo", "<1>") + post("/echo", "x".repeat(40_000) + "<2>");
         var slow = new Client().send(begun.replace("<2>", ""));

@@ -146,6 +146,64 @@ class UnchangedRecordsTest {
         assertThat(stage.read(0, "shop.first", "{}").result().toString()).contains("ink", "\"off\":1");
     }
 
+    @Test
+    void oneThatAConstructorRemakesIsNotTakenForItsNeighbour() {
+        String source = """
+                record Price(int amount %s) {}
+                record Prices(Map<String, Price> all %s) { %s }
+                @Application(name = "shop", services = Shop.class) @Service(name = "shop") class Shop {
+                    static final Table<Integer, Prices> ALL = Table.of("all", Integer.class, Prices.class);
+                    @Exposed public static void make(Update cx, Prices prices) { cx.put(ALL, 0, prices); }
+                    @Exposed public static void touch(Update cx) { cx.put(ALL, 0, cx.get(ALL, 0).orElseThrow()); }
+                    @Exposed public static Price pen(Read cx) { return cx.get(ALL, 0).orElseThrow().all().get("pen"); }
+                }
+                """;
+        String migration = """
+                Prices {
+                    if (!inCents && all != null && all.size() == 2) { all = Map.of("desk", new Price(all.get("desk").amount() * 100), "pen", new Price(all.get("pen").amount() * 100)); }
+                    inCents = true;
+                }""";
+        var stage = new Stage(TestJars.compile(source.formatted(", int off", "", "")), 1);
+        stage.update(0, "shop.make", "{'all':{'desk':{'amount':100,'off':50},'pen':{'amount':1,'off':7}}}")
+                .result();
+        stage.cluster.deploy(TestJars.compile(source.formatted("", ", boolean inCents", migration)), 1);
+
+        stage.update(0, "shop.touch", "{}").result();
+
+        stage.cluster.deploy(TestJars.compile(source.formatted(", int off", ", boolean inCents", "")), 1);
+        assertThat(stage.read(0, "shop.pen", "{}").result().get("off").asInt()).isEqualTo(7);
+    }
+
+    @Test
+    void aCallbackMayPutWhatTheOldVersionsHandlerHasMade() {
+        String source = """
+                record User(String mail %s) {}
+                @Application(name = "club", services = Club.class) @Service(name = "club") class Club {
+                    static final Table<Integer, User> USERS = Table.of("users", Integer.class, User.class);
+                    @Exposed public static void make(Update cx, User user) { cx.put(USERS, 0, user); }
+                    @Exposed public static void rename(Update cx, String mail) { cx.send(Club::check, mail, Club::store, 0); }
+                    public static User check(Update cx, String mail) { return new User(mail %s); }
+                    public static void store(Update cx, Integer key, Outcome<User> user) {
+                        cx.put(USERS, key, ((Outcome.Done<User>) user).value());
+                    }
+                    @Exposed public static User get(Read cx) { return cx.get(USERS, 0).orElseThrow(); }
+                }
+                """;
+        byte[] older = TestJars.compile(source.formatted("", ""));
+        byte[] newer = TestJars.compile(source.formatted(CREDIT, ", 0"));
+        var stage = new Stage(older, 1);
+        stage.cluster.deploy(newer, 1);
+        stage.update(0, "club.make", "{'mail':'old','credit':500}").result();
+        stage.cluster.deploy(older, 1);
+
+        stage.update(0, "club.rename", "'new'").result();
+        stage.runFor(500);
+
+        stage.cluster.deploy(newer, 1);
+        assertThat(stage.read(0, "club.get", "{}").result().toString()).contains("new", "500");
+        stage.assertUnharmed();
+    }
+
     private static String creditsOf(Stage stage) {
         return String.join(" ", stage.read(0, "club.team", "{}").result().findValuesAsText("credit"));
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param callback the sender's method that wants the outcome, if any
  * @param context what that method is given beside the outcome. With none, it may hold the time of a timer
  * @param reply the outcome, if this message calls a callback
- * @param maker stands for the release that made every record of the argument during a rollback, if one did. None does before cluster version 3
+ * @param maker stands for the release that made every record of the argument, or else of the outcome, during a rollback, if one did. None does before cluster version 3
  */
 public record Letter(
         String sender,
@@ -45,15 +45,15 @@ public record Letter(
         byte[] argument = in.bytes();
         String callback = in.optionalString();
         byte[] context = in.bytes();
-        int mark = in.below(HAS_MAKER + 1);
+        int mark = in.below((HAS_REPLY | HAS_MAKER) + 1);
         return new Letter(
                 sender,
                 method,
                 argument,
                 callback,
                 context,
-                mark == HAS_REPLY ? Result.read(in) : null,
-                mark == HAS_MAKER ? in.i64() : ANY_MAKER);
+                (mark & HAS_REPLY) != 0 ? Result.read(in) : null,
+                (mark & HAS_MAKER) != 0 ? in.i64() : ANY_MAKER);
     }
 
     void write(Encoder out) {
@@ -62,10 +62,11 @@ public record Letter(
                 .bytes(argument)
                 .optionalString(callback)
                 .bytes(context)
-                .u8(reply != null ? HAS_REPLY : maker != ANY_MAKER ? HAS_MAKER : 0);
+                .u8((reply != null ? HAS_REPLY : 0) | (maker != ANY_MAKER ? HAS_MAKER : 0));
         if (reply != null) {
             Result.write(reply, out);
-        } else if (maker != ANY_MAKER) {
+        }
+        if (maker != ANY_MAKER) {
             out.i64(maker);
         }
     }
@@ -93,6 +94,10 @@ public record Letter(
     /** The letter that takes an outcome back, or null if none was asked for. */
     public @Nullable Letter answer(String service, Result outcome) {
         return callback == null ? null : new Letter(service, callback, context, null, new byte[0], outcome);
+    }
+
+    public Letter madeBy(long release) {
+        return new Letter(sender, method, argument, callback, context, reply, release);
     }
 
     public long bytes() {

@@ -17,8 +17,16 @@ final class Download {
 
     record Damaged(String reason) implements Progress {}
 
+    private static final long TRIAL_MICROS = 3_000_000;
+
+    /** About 16 Mbit/s. */
+    private static final long SLOW_CHUNK_MICROS = 125_000;
+
+    private static final long WORTH_LEAVING_MICROS = 30_000_000;
+
     final int source;
     private final Manifest manifest;
+    private final long startMicros;
     private final Message.@Nullable Chunk[] early = new Message.Chunk[Transfer.WINDOW];
     private int asked;
     private int released;
@@ -28,9 +36,19 @@ final class Download {
     private final ChunkReader reader = new ChunkReader();
     private @Nullable Damaged damage;
 
-    Download(int source, Manifest manifest) {
+    Download(int source, Manifest manifest, long startMicros) {
+        this.startMicros = startMicros;
         this.source = source;
         this.manifest = manifest;
+    }
+
+    /** Whether its chunks have come so slowly that another source is worth a try. */
+    boolean crawls(long nowMicros) {
+        long tookMicros = nowMicros - startMicros;
+        long microsPerChunk = tookMicros / Math.max(1, released);
+        return tookMicros >= TRIAL_MICROS
+                && microsPerChunk > SLOW_CHUNK_MICROS
+                && microsPerChunk * (manifest.chunks() - released) > WORTH_LEAVING_MICROS;
     }
 
     /** Names the chunks that the window has newly made room for. */

@@ -42,6 +42,7 @@ final class Fetcher {
     private int asked = NOBODY;
     private @Nullable Download download;
     private long patienceMicros;
+    private int rounds;
     private int silentTries;
     private long dueMicros;
 
@@ -69,6 +70,7 @@ final class Fetcher {
             fetching = true;
             patienceMicros = MIN_PATIENCE_MICROS;
             round.clear();
+            rounds = 0;
             attempt = host.random().nextLong();
             askNext();
         }
@@ -85,7 +87,7 @@ final class Fetcher {
     void offered(int replica, Message.Offer offer) {
         boolean current = fetching && offer.attempt() == attempt;
         if (current && download == null && offer.manifest().height() >= atLeastHeight) {
-            download = new Download(replica, offer.manifest());
+            download = new Download(replica, offer.manifest(), host.monotonicMicros());
             progress(download);
         } else if (!current || download == null || download.source != replica) {
             send(replica, new Message.Close(offer.attempt()));
@@ -131,7 +133,10 @@ final class Fetcher {
             return Long.MAX_VALUE;
         }
         long now = host.monotonicMicros();
-        if (now >= dueMicros) {
+        // The last peer of the first round is kept however slow, since all may be.
+        if (download != null && rounds == 1 && !round.isEmpty() && !download.isHashing() && download.crawls(now)) {
+            giveUp(download, "it is slow");
+        } else if (now >= dueMicros) {
             if (download == null) {
                 askNext();
             } else {
@@ -210,6 +215,7 @@ final class Fetcher {
 
     /** Starts after this replica's own index, so that replicas which fetch at once spread over their peers. */
     private void startRound() {
+        rounds++;
         int voting = settings.topology().voting();
         for (int step = 1; step <= voting; step++) {
             round.add((settings.replica() + step) % voting);

@@ -287,8 +287,10 @@ public final class BlockRun {
     public Effect commit(Item.Update item, @Nullable Execution execution) {
         Result result = item.inputs().failure();
         List<Effect.Sent> sent = new ArrayList<>();
+        long maker = Letter.ANY_MAKER;
         if (result == null && execution != null && execution.result() instanceof Result.Value value) {
             result = value;
+            maker = execution.transaction().resultMaker;
             take(execution.transaction(), sent);
         } else if (result == null) {
             // Only in a log of format 1. The digest will differ from the leader's, and this replica will rebuild.
@@ -305,7 +307,7 @@ public final class BlockRun {
                         runningMicros,
                         updates));
             case Item.Call call -> receipts.add(call.shard(), call.identity(), receiptOf(call, execution, result));
-            case Item.Delivery delivery -> acknowledge(delivery.message(), result, sent);
+            case Item.Delivery delivery -> acknowledge(delivery.message(), result, maker, sent);
         }
         items.add(item);
         checks = updates < checks.length ? checks : Arrays.copyOf(checks, 2 * updates);
@@ -439,12 +441,14 @@ public final class BlockRun {
         ids = transaction.ids();
     }
 
-    private void acknowledge(Message message, Result result, List<Effect.Sent> sent) {
+    private void acknowledge(Message message, Result result, long maker, List<Effect.Sent> sent) {
         message.channel().markReceived(draft, message.sequence());
         Letter answer =
                 message.letter().answer(catalog.serviceNameOf(message.channel().to()), result);
         if (answer != null) {
-            post(new Transaction.Posting(message.channel().reversed(), message.fromGroup(), answer), sent);
+            post(
+                    new Transaction.Posting(message.channel().reversed(), message.fromGroup(), answer.madeBy(maker)),
+                    sent);
         }
     }
 

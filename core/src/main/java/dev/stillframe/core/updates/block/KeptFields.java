@@ -55,14 +55,15 @@ final class KeptFields {
         this.keeping = keeping;
         this.guarding = keeping && RolledBackFields.exist(state, release);
         if (task.letter() != null) {
+            boolean own = guarding && task.letter().maker() == fingerprint();
             noteLetter(
                     call.method().argument(),
                     call.argument(),
                     task.letter().argument(),
-                    guarding && task.letter().maker() == fingerprint());
+                    own && task.letter().reply() == null);
             if (task.outcome() instanceof Outcome.Done<?> done
                     && task.letter().reply() instanceof Result.Value(byte[] reply)) {
-                noteLetter(call.method().reply(), done.value(), reply, false);
+                noteLetter(call.method().reply(), done.value(), reply, own);
             }
         }
     }

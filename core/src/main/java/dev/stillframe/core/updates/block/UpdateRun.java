@@ -370,6 +370,7 @@ final class UpdateRun extends Run implements Update {
     private byte[] encodeResult(@Nullable Object value) {
         boolean sent = task.letter() != null && task.letter().callback() != null;
         byte[] bytes = sent ? encodeWhole(method.result(), value, null) : encode(method.result(), value);
+        transaction.resultMaker = sent ? kept.makerOf(method.result()) : Letter.ANY_MAKER;
         if (!task.forClient() || refusal != null) {
             return bytes;
         }

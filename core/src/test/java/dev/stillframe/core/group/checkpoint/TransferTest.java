@@ -41,6 +41,7 @@ class TransferTest {
     /** Of the one link on which all messages to the receiver queue, or 0 for no bound. */
     private int megabitsPerSecond;
 
+    private int quickPeer = -1;
     private long linkFreeMicros;
     private long nowMicros = 1;
 
@@ -88,6 +89,19 @@ class TransferTest {
         assertSame(receiver.received, served);
         assertThat(peers.get(1).chunksSent)
                 .isLessThanOrEqualTo(Manifest.of(served).chunks() + 2 * Transfer.WINDOW);
+    }
+
+    @Test
+    void aSlowSourceIsLeftForOneThatHasNotBeenTried() {
+        megabitsPerSecond = 1;
+        quickPeer = 2;
+        peers.get(1).serve(10);
+        Checkpoint served = peers.get(2).serve(11);
+        fetch(10, -1);
+
+        assertSame(receiver.received, served);
+        assertThat(peers.get(1).chunksSent).isLessThanOrEqualTo(2 * Transfer.WINDOW);
+        assertThat(nowMicros).as("simulated time").isLessThan(6_000_000);
     }
 
     @Test
@@ -273,7 +287,7 @@ class TransferTest {
         public void send(int replica, Encoder message) {
             chunksSent += Message.decode(new Decoder(message.toBytes())) instanceof Message.Chunk ? 1 : 0;
             byte[] bytes = tamper.apply(message.toBytes());
-            if (megabitsPerSecond > 0 && replica == receiver.index) {
+            if (megabitsPerSecond > 0 && replica == receiver.index && index != quickPeer) {
                 linkFreeMicros = Math.max(linkFreeMicros, nowMicros) + microsOnLink(bytes);
                 network.add(new Packet(linkFreeMicros + delayMicros, index, replica, bytes));
                 return;
