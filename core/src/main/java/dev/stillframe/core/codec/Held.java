@@ -14,12 +14,17 @@ record Held(Codec codec, Object value, StoredValue stored) {
         if (stored.record != null) {
             action.accept(this);
         }
-        inside().forEach(part -> part.forEachRecord(action));
+        nextRecords().forEach(part -> part.forEachRecord(action));
     }
 
-    /** Its parts that may hold records, in order. */
-    Stream<Held> inside() {
-        return parts().values().stream().filter(part -> part.stored.codec != null);
+    /** The records in it that no other record in it holds, in order. */
+    Stream<Held> nextRecords() {
+        return parts().values().stream().flatMap(Held::outermost);
+    }
+
+    /** Itself if it is a record, or else those. */
+    Stream<Held> outermost() {
+        return stored.record != null ? Stream.of(this) : nextRecords();
     }
 
     /** Those that are not null, by tag or by place. */

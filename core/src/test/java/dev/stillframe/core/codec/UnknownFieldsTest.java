@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -170,6 +171,24 @@ class UnknownFieldsTest {
         assertThat(Filled.MADE.get() - before).isLessThan(10);
         assertThat(((Written) codecs.of(Written.class).fromBytes(restored)).lines())
                 .containsExactly(new New.Card(1, "a"));
+    }
+
+    record Shelf(List<Order> orders, Filled label) {}
+
+    record WrittenShelf(List<Order> orders, New.Card label) {}
+
+    @Test
+    void norAreItsPartsThatReadingLeftAsTheyWere() throws UnsupportedTypeException {
+        Codec shelf = codecs.of(Shelf.class);
+        var orders = List.of(new Order(Collections.nCopies(100, new Filled("box"))));
+        byte[] row = codecs.of(WrittenShelf.class).toBytes(new WrittenShelf(orders, new New.Card(1, "a")));
+        Object read = shelf.fromBytes(row);
+        run.note(shelf, read, row, UnknownFields.Source.ROW);
+        int before = Filled.MADE.get();
+
+        run.restore(shelf, read, shelf.toBytes(read), null, null);
+
+        assertThat(Filled.MADE.get() - before).isLessThan(10);
     }
 
     private Old.Cart read(byte[] row) {

@@ -204,6 +204,37 @@ class UnchangedRecordsTest {
         stage.assertUnharmed();
     }
 
+    /** The row has two pens that differ only in the hidden field, and between them some ink. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            lines = lines.stream().filter(line -> line.count() > 0).toList(); | 5 7 9
+            if (spare == null) spare = ink;                                   | 5 0 7 9 9
+            """)
+    void aConstructorMayDropOrShareRecords(String constructor, String expected) {
+        String source = """
+                record Line(String name, int count %s) {}
+                record Cart(List<Line> lines, Line ink, Line spare) { Cart { lines = lines == null ? List.of() : lines; %s } }
+                @Application(name = "shop", services = Shop.class) @Service(name = "shop") class Shop {
+                    static final Table<Integer, Cart> ALL = Table.of("all", Integer.class, Cart.class);
+                    @Exposed public static void make(Update cx, Cart cart) { cx.put(ALL, 0, cart); }
+                    @Exposed public static void touch(Update cx) { cx.put(ALL, 0, cx.get(ALL, 0).orElseThrow()); }
+                    @Exposed public static Cart get(Read cx) { return cx.get(ALL, 0).orElseThrow(); }
+                }
+                """;
+        byte[] whole = TestJars.compile(source.formatted(", int off", ""));
+        var stage = new Stage(whole, 1);
+        stage.update(0, "shop.make", """
+                {'lines':[{'name':'pen','count':1,'off':5},{'name':'ink','count':0,'off':0},{'name':'pen','count':1,'off':7}],
+                 'ink':{'name':'red','count':1,'off':9}}""").result();
+        stage.cluster.deploy(TestJars.compile(source.formatted("", constructor)), 1);
+
+        stage.update(0, "shop.touch", "{}").result();
+
+        stage.cluster.deploy(whole, 1);
+        assertThat(String.join(" ", stage.read(0, "shop.get", "{}").result().findValuesAsText("off")))
+                .isEqualTo(expected);
+    }
+
     private static String creditsOf(Stage stage) {
         return String.join(" ", stage.read(0, "club.team", "{}").result().findValuesAsText("credit"));
     }

@@ -32,6 +32,9 @@ final class Download {
     private int released;
     private int hashed;
 
+    /** With second copies, which tell the link's pace as well. */
+    private int arrivals;
+
     // These two belong to the worker.
     private final ChunkReader reader = new ChunkReader();
     private @Nullable Damaged damage;
@@ -45,7 +48,7 @@ final class Download {
     /** Whether its chunks have come so slowly that another source is worth a try. */
     boolean crawls(long nowMicros) {
         long tookMicros = nowMicros - startMicros;
-        long microsPerChunk = tookMicros / Math.max(1, released);
+        long microsPerChunk = tookMicros / Math.max(1, arrivals);
         return tookMicros >= TRIAL_MICROS
                 && microsPerChunk > SLOW_CHUNK_MICROS
                 && microsPerChunk * (manifest.chunks() - released) > WORTH_LEAVING_MICROS;
@@ -69,6 +72,7 @@ final class Download {
 
     /** Keeps the chunk if it is one of those. */
     void accept(Message.Chunk chunk) {
+        arrivals++;
         int slot = chunk.index() % early.length;
         if (chunk.index() >= released && chunk.index() < asked && early[slot] == null) {
             early[slot] = chunk;
