@@ -12,7 +12,7 @@ Records that looked alike were paired by their order in the whole row, though th
 
 ## Fix
 
-Pairing goes from the top down. Under a holder that a constructor has changed, only a record that looks like no other is paired.
+Pairing goes from the top down. [Bug 405](bug-405-changed-rows-mispaired.md) has the present rule.
 
 ## Test
 

@@ -24,4 +24,4 @@ A queue lies in its sender's group, so only an outcome can be for a method that 
 
 ## Cost
 
-None. Until `stillframe upgrade`, a failed callback that is retried while its method is absent is still not checked.
+A jar that was refused can make the right one wait for others to be shown (open bug 394). The project's script follows those refusals, which its finder's did not. Until `stillframe upgrade`, a failed callback that is retried while its method is absent is still not checked.
