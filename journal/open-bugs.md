@@ -18,6 +18,9 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 379 | A message that zeroes a field leaves the old value, if a new jar has removed the field | [Its file](bug-379-zeroed-field-outlives-second-rollback.md) says what was tried | `zeroed-field-outlives-removal` |
 | 405 | Look-alike records lose a removed field if a constructor drops some of them | [Its file](bug-405-changed-rows-mispaired.md) has the three rules that were tried | `trimmed-list-drops-twins-fields` |
 | 141 | Among colliding hash keys, `equals` is called in a random order, so its effects and its cost vary | [One fix was tried](bug-141-equals-order-differs.md) | `equals-count-differs` |
+| 209 | A method that 0.2.0 removed counts as a new one when it returns, if its last jar is no longer among the three kept | Nothing has its shard key. [The kept jars are used](bug-209-retry-after-component-shard-key.md) | `long-gone-method-returns-with-other-key` |
+| 11 | A deployment's fence is ignored if a node of 0.2.0 takes the deployment, or comes to lead between its rounds | That node knows no fence. [This release's refuse](bug-011-rollout-row.md) | `old-deployer-ignores-fence` |
+| 134 | After a shrinking, the smaller majority counts for the 9 s before the command, and for all earlier frames if 0.2.0 did it | A read that is under way may honestly use it. Older frames are fixed | `minority-of-five-signs-young-frame` |
 | 406 | A deployment ends a node whose application has constants of 22% of the heap, and rows of 12% | By the code, `Deployer` loads the jar beside the running and a spare one, and reserves nothing. Found by the tester of the last fixes (a model). No fix was tried | `deployment-with-constants-ends-leader` |
 | 328 | Two handlers that send large messages fill the handlers' reserve, and a third that adds more than it frees waits for good | Each counts as making room for the other. Bug 325's fix left this part of bug 300, since a purge looks the same. [A smaller reserve](bug-328-two-handlers-fill-the-reserve.md) was tried. Found by the tester of the last fixes (a model) | `two-handlers-fill-the-reserve` |
 | 300 | Many short queues fill the handlers' reserve, and no message runs | Each takes one large message before the bound applies. Shown by the tester of the unscripted remainders (a model). Bounds for [320](bug-320-own-outcomes-fill-their-group.md) and [328](bug-328-two-handlers-fill-the-reserve.md) were tried, and dropped | `short-queues-fill-the-reserve` |
@@ -46,7 +49,6 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 
 | | What may happen |
 |--:|---|
-| 11 | A deployment's fence is ignored if a node of 0.2.0 takes the deployment, or comes to lead between its rounds |
 | 18 | An added group's `cx.now()` ran 250 ms ahead, which is the manual's limit. With two groups of one replica, a new group's fast clock may stay ahead |
 | 38 | Four or six voters, of which half restart, wait for the first added replica |
 | 44 | A client that calls only other groups with a token of the lost history gets a later one, and is never told of the loss. No answer is wrong. A client keeps a refused token until it is told to forget it |
@@ -57,10 +59,9 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 106 | `messages skip` cannot free a queue that is larger than the reserve, and says so |
 | 116 | A lost resharding that cannot be repeated keeps its group apart, and only a backup leads back |
 | 130 | Elections under all-to-all messages over 256 shards were not tried again |
-| 134 | Old keys can forge frames from before their end. After a shrinking, the smaller majority counts for the 9 s before the command, and for all earlier frames if 0.2.0 did it. `replace` notes no end if another command changes the file meanwhile |
+| 134 | Old keys can forge frames from before their end. `replace` notes no end if another command changes the file meanwhile |
 | 201 | A message's argument may take 64 MiB once decoded |
 | 204 | Heavy writes are mostly `overloaded` while a replica copies the state over a slow link |
-| 209 | A method that 0.2.0 removed counts as a new one when it returns, if its last jar is no longer among the three kept |
 | 220 | A lost merge is gathered in the lowest group, even if that is full |
 | 218 | A row with two spare releases holds them until another is awaited. Two large lone ones can unload each other |
 | 237, 250 | Static initializers keep the old prices and the old `==`, alike on every node |
