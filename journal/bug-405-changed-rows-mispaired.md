@@ -19,6 +19,7 @@ The finder's matrix has 19 constructors and 150 random rows each, on real proces
 after a removal. Now 1 and 84 are. The one, in both, is a record that a constructor makes and that looks like one which it drops. It was right or refused before.
 
 **What is left.** After a removal, look-alike records lose the field if a constructor drops some of them or moves them into one list. During a rollback that is refused.
+So do the items behind one that it drops, if it also makes a record, as the tester of the final fixes (a model) found.
 Noting each record as it is decoded would settle it, and was not tried.
 
 ## Test
@@ -27,7 +28,7 @@ Noting each record as it is decoded would settle it, and was not tried.
 
 ## Scripts
 
-`shared-default-drops-field`, `filtered-list-drops-twins-fields`, `moved-line-swaps-hidden-fields` and `checked-row-over-budget` pass. `trimmed-list-drops-twins-fields` is expected to fail.
+`shared-default-drops-field`, `filtered-list-drops-twins-fields`, `moved-line-swaps-hidden-fields` and `checked-row-over-budget` pass. `trimmed-list-drops-twins-fields` and `default-beside-dropped-line-drops-fields` are expected to fail.
 
 ## Cost
 

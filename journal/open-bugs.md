@@ -16,7 +16,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 56 | Behind a proxy that resends and does not list its tries, a committed update is reported as refused | A verdict covers only the last try. Doubting every proxy was tried, and caused bug 241 | `unlisted-resend-denies-commit` |
 | 393 | After an interrupted `drop` and a lost return of the service, a group stays apart. The only way on deletes the new service's rows | `deploy` asks for the drop, and `drop` for the deployment. Found by the tester of the fixes to commands (a model). No fix was tried: to drop in that group alone would touch the live service's messages | `half-drop-blocks-lost-deployment` |
 | 379 | A message that zeroes a field leaves the old value, if a new jar has removed the field | [Its file](bug-379-zeroed-field-outlives-second-rollback.md) says what was tried | `zeroed-field-outlives-removal` |
-| 405 | Look-alike records lose a removed field if a constructor drops some of them | [Its file](bug-405-changed-rows-mispaired.md) has the three rules that were tried | `trimmed-list-drops-twins-fields` |
+| 405 | Records lose a removed field if a constructor drops some that look alike, or drops one and makes another | [Its file](bug-405-changed-rows-mispaired.md) has the three rules that were tried | `trimmed-list-drops-twins-fields`, `default-beside-dropped-line-drops-fields` |
 | 141 | Among colliding hash keys, `equals` is called in a random order, so its effects and its cost vary | [One fix was tried](bug-141-equals-order-differs.md) | `equals-count-differs` |
 | 209 | A method that 0.2.0 removed counts as a new one when it returns, if its last jar is no longer among the three kept | Nothing has its shard key. [The kept jars are used](bug-209-retry-after-component-shard-key.md) | `long-gone-method-returns-with-other-key` |
 | 11 | A deployment's fence is ignored if a node of 0.2.0 takes the deployment, or comes to lead between its rounds | That node knows no fence. [This release's refuse](bug-011-rollout-row.md) | `old-deployer-ignores-fence` |
