@@ -18,6 +18,8 @@ unless that was its own sibling.
 A replica that has certified nothing for 3 s is not ready. A leader that has uncommitted blocks by then says so, and `status` calls the
 group `STUCK`. Every other copy of a command that has twice had no reply goes by way of another replica of the leader's group.
 
+Messages still wait while the link between their two leaders is down. `status` names that queue.
+
 ## Test
 
 Both cases of `PartialFaultsTest`, which were seen to fail without their fixes, and `StatusReportTest`.
@@ -29,13 +31,3 @@ Both cases of `PartialFaultsTest`, which were seen to fail without their fixes, 
 ## Cost
 
 While the link is down, each update at that node takes 300 ms more.
-
-## Messages
-
-The tester of the unscripted remainders (a model) cut the link between two leaders, and a message had not run 36 s later.
-
-From cluster version 3, a queue whose receiver has been silent for 1.5 s also sends its first 16 KiB, or one message, by another replica of that group, twice a second.
-A message that comes again after so long is acknowledged both ways. `PartialFaultsTest.soDoMessagesAndTheirAcknowledgements` was seen to fail without this.
-`cut-leaders-stop-messages` passes, also with `CONTROL=1`.
-
-While the link is down, a queue moves by only that much in about 2 s, and `status` may say that its receiver does not answer. A group of one replica has no way around.

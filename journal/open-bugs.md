@@ -31,6 +31,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 394 | Before `upgrade`, a refused jar pushes out one that the right jar's check needs | The fix of bug 377 caused it, and stays since that bug committed a wrong value. Found by the tester of the fixes to commands (a model). No fix was tried | `refusal-keeps-right-jar-out` |
 | 408 | A `throw` that is never reached counts as allocation in each round of its loop, as in 0.2.0 | A loop's whole body is paid for. Found by the tester of the second fixes to types (a model). No fix was tried | `untaken-throw-is-charged` |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl | No fix was tried, since a shorter wait adds elections to bug 282 | `slow-successor-keeps-its-place` |
+| 105 | Messages wait while only the link between two leaders is cut | A detour (`a459f37b`) passed the script, and was undone: `BackupTest` holds messages in flight by that very cut, and failed now and then. It can return once that test holds them in another way | `cut-leaders-stop-messages` |
 | 282 | Where all links are slow, one large write stops its group's updates for 20 to 42 s | The fix of bug 251 doubled it, and stays since that bug was worse. Spacing out the write's copies was tried: [its file](bug-282-one-large-write-on-slow-links.md) says why it was dropped | `one-large-write-on-slow-links` |
 | 137 | If the group that decides a resharding fails at its end, the service takes no updates in other groups | It is an atomic commit. A timeout was tried, and lost an acknowledged update | `reshard-outlives-coordinator` |
 | 280 | One row whose JSON takes over 4.5 s on a link between nodes stops a follower | Cutting rows would change what nodes exchange, and was not tried | `follower-stuck-on-one-row` |

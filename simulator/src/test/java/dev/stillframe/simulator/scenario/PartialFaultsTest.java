@@ -3,7 +3,6 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.ApplicationJar;
-import dev.stillframe.core.app.TestJars;
 import dev.stillframe.examples.probe.Probe;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
@@ -26,31 +25,6 @@ class PartialFaultsTest {
         stage.runFor(2_000);
 
         assertThat(stage.update(caller, "cell-0.put", PUT).code()).isEqualTo("ok");
-    }
-
-    @Test
-    void soDoMessagesAndTheirAcknowledgements() {
-        var stage = new Stage(TestJars.compile("""
-                @Application(name = "shop", services = {Front.class, Bank.class}) class Shop {}
-                @Service(name = "front") class Front {
-                    @Exposed public static void order(Update cx, int cents) { cx.send(Bank::pay, cents); }
-                }
-                @Service(name = "bank") class Bank {
-                    static final Table<Integer, Integer> PAID = Table.of("paid", Integer.class, Integer.class);
-                    public static void pay(Update cx, int cents) { cx.put(PAID, 0, cx.get(PAID, 0).orElse(0) + cents); }
-                    @Exposed public static int paid(Update cx, int key) { return cx.get(PAID, key).orElse(0); }
-                }
-                """), 2);
-        Machine sender = stage.cluster.awaitLeader(0);
-        int receiver = stage.cluster.awaitLeader(1).node();
-        stage.cluster.network().add(LinkFault.cut(Set.of(sender.node()), Set.of(receiver)));
-        stage.runFor(2_000);
-
-        stage.update(sender.node(), "front.order", 5).body();
-        stage.runFor(5_000);
-
-        assertThat(stage.update(receiver, "bank.paid", 0).result().asInt()).isEqualTo(5);
-        assertThat(sender.replica().status().gauges()).containsEntry("stalled_queues", 0L);
     }
 
     @Test

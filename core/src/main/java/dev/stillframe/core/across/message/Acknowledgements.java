@@ -8,7 +8,7 @@ public final class Acknowledgements {
     /** About what one takes on a link. */
     private static final int BYTES = 48;
 
-    private record Owed(int group, Delivered delivered, boolean overdue) {}
+    private record Owed(int group, Delivered delivered) {}
 
     private final Rides rides;
     private final ArrayDeque<Owed> owed = new ArrayDeque<>();
@@ -19,10 +19,6 @@ public final class Acknowledgements {
 
     /** Notes that the block with a stamp, or an earlier one, handles a message and all before it. */
     public void handled(Message message, long stamp) {
-        owe(message, stamp, false);
-    }
-
-    private void owe(Message message, long stamp, boolean overdue) {
         Owed last = owed.peekLast();
         if (last != null
                 && last.delivered().stamp() == stamp
@@ -30,7 +26,7 @@ public final class Acknowledgements {
                 && last.delivered().sequence() <= message.sequence()) {
             owed.removeLast();
         }
-        owed.add(new Owed(message.fromGroup(), new Delivered(message.channel(), message.sequence(), stamp), overdue));
+        owed.add(new Owed(message.fromGroup(), new Delivered(message.channel(), message.sequence(), stamp)));
     }
 
     /** The same for a message that has come again. One that is young was only sent along with the next. */
@@ -38,16 +34,13 @@ public final class Acknowledgements {
         if (stamp - message.stamp() >= Courier.RESEND_MICROS * 3 / 4) {
             rides.distrust();
         }
-        owe(message, stamp, stamp - message.stamp() > Courier.SILENT_MICROS);
+        handled(message, stamp);
     }
 
     public void turn(long ownSeal) {
         while (!owed.isEmpty() && owed.element().delivered().stamp() <= ownSeal) {
             Owed next = owed.remove();
             rides.send(next.group(), next.delivered(), BYTES);
-            if (next.overdue()) {
-                rides.sendAround(next.group(), next.delivered());
-            }
         }
     }
 }

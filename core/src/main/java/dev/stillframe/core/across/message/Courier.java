@@ -38,12 +38,7 @@ public final class Courier {
     private static final long NEXT_TURN_MICROS = 1_000;
 
     static final long RESEND_MICROS = 200_000;
-    static final long SILENT_MICROS = 1_500_000;
-
-    /** A detour shares a link with the receiver's consensus, so it carries little, and seldom. */
-    private static final int DETOUR_BYTES = 16 << 10;
-
-    private static final long DETOUR_MICROS = 500_000;
+    private static final long SILENT_MICROS = 1_500_000;
 
     /** A channel with messages that may not have arrived. */
     private static final class Progress {
@@ -60,7 +55,6 @@ public final class Courier {
         String cause;
 
         long heardAt;
-        long detourAt;
 
         Progress(long now) {
             heardAt = now;
@@ -235,13 +229,6 @@ public final class Courier {
             progress.resendAt = node.now() + RESEND_MICROS;
             progress.leaderTerm = leaders.term(progress.group);
             node.timers().wakeAt(progress.resendAt);
-            if (node.now() - progress.heardAt > SILENT_MICROS && node.now() >= progress.detourAt) {
-                progress.detourAt = node.now() + DETOUR_MICROS;
-                List<Entry> rows = channel.outgoing(state, progress.sent, progress.sent + count, DETOUR_BYTES);
-                rides.sendAround(
-                        progress.group,
-                        batchOf(rows, backlog.sent(), Leftovers.of(state).serviceOf(channel.to()) != null));
-            }
         }
         progress.sent += count;
     }
@@ -256,14 +243,11 @@ public final class Courier {
         long sent = channel.backlog(state).sent();
         List<Entry> rows = channel.outgoing(state, after, Math.min(sent, upTo), SEND_BYTES);
         if (!rows.isEmpty()) {
+            var deliver = new Deliver(rows.stream().map(Entry::value).toList(), sent, removed != null);
             long bytes = Range.bytesOf(rows);
             sentBytes += bytes;
-            rides.send(group, batchOf(rows, sent, removed != null), bytes);
+            rides.send(group, deliver, bytes);
         }
         return rows.size();
-    }
-
-    private static Deliver batchOf(List<Entry> rows, long sent, boolean dropped) {
-        return new Deliver(rows.stream().map(Entry::value).toList(), sent, dropped);
     }
 }

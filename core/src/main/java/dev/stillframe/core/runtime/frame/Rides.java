@@ -1,12 +1,9 @@
 package dev.stillframe.core.runtime.frame;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.link.LinkMessage;
-import dev.stillframe.core.runtime.link.Route;
 import dev.stillframe.core.runtime.link.Via;
 import dev.stillframe.core.runtime.node.Node;
-import java.util.List;
 
 /**
  * Carries one leader's small messages to another in the batches of a round of seals, which go up to the {@link Sections hubs}
@@ -50,21 +47,6 @@ public final class Rides {
         spentBytes += (int) bytes;
         int next = horizon.hub() == node.self() ? stepToward(target) : horizon.hub();
         node.outbox().park(next, next == target ? message : Via.of(node.self(), target, message));
-    }
-
-    /** Sends a copy by way of another replica of the leader's group, in case only the link to the leader is down. */
-    public void sendAround(int group, LinkMessage message) {
-        Topology topology = node.topology();
-        if (topology.version() < Version.THIRD || group == node.group() || !topology.hasGroup(group)) {
-            return;
-        }
-        int target = horizon.leaders.node(group);
-        List<Integer> others = topology.votersOf(group).stream()
-                .filter(other -> other != target)
-                .toList();
-        if (!others.isEmpty()) {
-            node.outbox().send(new Route(target, others.get(node.host().random().nextInt(others.size()))), message);
-        }
     }
 
     /** Hears that something was lost, perhaps by a hub. */
