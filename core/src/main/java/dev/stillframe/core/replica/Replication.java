@@ -1,6 +1,6 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.across.rejoin.Setback;
+import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.certify.Certifier;
@@ -22,8 +22,8 @@ import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.BlockRun;
+import dev.stillframe.core.updates.lead.Replies;
 import dev.stillframe.core.updates.propose.Proposer;
-import dev.stillframe.core.updates.propose.Replies;
 import dev.stillframe.core.updates.reproduce.Reproducer;
 import dev.stillframe.core.updates.submit.Forward;
 import dev.stillframe.core.updates.submit.Submissions;
@@ -87,7 +87,7 @@ final class Replication implements Raft.Events {
 
     /** Whether its group has yet to rejoin the others, after an election that may have lost entries. */
     boolean isApart() {
-        return Setback.keepsApart(ledger.certified(), node.topology())
+        return HistoryLoss.keepsApart(ledger.certified(), node.topology())
                 || (proposer != null && proposer.rejoiner().isApart());
     }
 

@@ -34,7 +34,7 @@ class PlantedBugsTest {
                     ""),
             new PlantedBug(
                     "A deployment's fence lets every row through",
-                    "updates/propose/Fences.java",
+                    "updates/lead/Fences.java",
                     "if (!obstacles.isEmpty())",
                     "if (obstacles == null)"),
             new PlantedBug(
@@ -65,8 +65,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "Receipts are forgotten before their time",
                     "updates/block/Receipts.java",
-                    "Bundle.timeOf(row.value()) >= before",
-                    "Bundle.timeOf(row.value()) < 0"),
+                    "ReceiptBatch.timeOf(row.value()) >= before",
+                    "ReceiptBatch.timeOf(row.value()) < 0"),
             new PlantedBug(
                     "A follower that applies late skips the receipts and queues",
                     "group/ledger/AppliedBlock.java",
@@ -210,7 +210,7 @@ class PlantedBugsTest {
                     "if (frame < oldest().stamp())"),
             new PlantedBug(
                     "A reply is not held",
-                    "updates/propose/Replies.java",
+                    "updates/lead/Replies.java",
                     "hold.release(held.element().stamp())",
                     "held.element().stamp() <= ownSeal"),
             new PlantedBug(
@@ -255,7 +255,7 @@ class PlantedBugsTest {
                     "if (heard > 0)"),
             new PlantedBug(
                     "An update's reads are not checked for order",
-                    "updates/propose/Trial.java",
+                    "updates/lead/UpdateAttempt.java",
                     "leading.frames().orders(at.frame(), groups)",
                     "Verdict.STAND"),
             new PlantedBug(
@@ -295,12 +295,12 @@ class PlantedBugsTest {
             new PlantedBug("A frame ignores the staleness limit", "runtime/frame/Frames.java", "/ 100 * 99", "* 2"),
             new PlantedBug(
                     "A chained update skips its conflict check",
-                    "updates/propose/RecentWrites.java",
+                    "updates/lead/RecentWrites.java",
                     "for (Range range : reads)",
                     "for (Range range : List.<Range>of())"),
             new PlantedBug(
                     "An update may be stamped before its token or message",
-                    "updates/propose/Trial.java",
+                    "updates/lead/UpdateAttempt.java",
                     "if (cut.stamp() <= after)",
                     "if (cut.stamp() <= 0)"),
             new PlantedBug(
@@ -320,7 +320,7 @@ class PlantedBugsTest {
                     "next.voting = wanted;"),
             new PlantedBug(
                     "A deposed leader denies what it proposed",
-                    "updates/propose/Replies.java",
+                    "updates/lead/Replies.java",
                     "&& !mayHaveProposed(forward.attempt())",
                     ""),
             new PlantedBug(
@@ -330,7 +330,7 @@ class PlantedBugsTest {
                     "if (request.service().isEmpty())"),
             new PlantedBug(
                     "A group handles messages for a shard that has left",
-                    "updates/propose/InboxJob.java",
+                    "updates/mail/InboxJob.java",
                     "if (elsewhere || Move.isPaused(",
                     "if (elsewhere && node.group() < 0 || node.group() < 0 && Move.isPaused("),
             new PlantedBug(
@@ -385,32 +385,32 @@ class PlantedBugsTest {
                     "StateKeys.Space.CHANNELS"),
             new PlantedBug(
                     "A timer stays with its old shard",
-                    "updates/propose/TimerJob.java",
+                    "updates/mail/TimerJob.java",
                     "if (!channel.equals(timer.channel()))",
                     "if (channel.from().isEmpty())"),
             new PlantedBug(
                     "A timer runs before any clock has reached it",
-                    "updates/propose/TimerJob.java",
+                    "updates/mail/TimerJob.java",
                     ", Long.MAX_VALUE);",
                     " + 300_000, Long.MAX_VALUE);"),
             new PlantedBug(
                     "A timer is sent twice",
-                    "updates/propose/DueTimers.java",
+                    "updates/mail/DueTimers.java",
                     "Timer.cancel(cut.writes(), shard, timer.id());",
                     ""),
             new PlantedBug(
                     "A timer overtakes those that wait for room",
-                    "updates/propose/DueTimers.java",
+                    "updates/mail/DueTimers.java",
                     "!held.containsKey(to.shard()) && !offer(cut, timer, to, EMPTY)",
                     "!offer(cut, timer, to, EMPTY) && !held.containsKey(to.shard())"),
             new PlantedBug(
                     "A timer goes before its resharding has sorted it",
-                    "updates/propose/TimerJob.java",
+                    "updates/mail/TimerJob.java",
                     "due.orEarlier(sorting.next())",
                     "due"),
             new PlantedBug(
                     "A timer's handler sees its own group's earlier time",
-                    "updates/propose/DueTimers.java",
+                    "updates/mail/DueTimers.java",
                     ".dueAt(timer.dueMicros())",
                     ""),
             new PlantedBug(

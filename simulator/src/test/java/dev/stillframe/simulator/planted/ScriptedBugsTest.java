@@ -246,7 +246,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "Late group: reads leave the last whole frame at once",
-                            "runtime/frame/Refuge.java",
+                            "runtime/frame/LastCompleteFrame.java",
                             "kept = whole ? null : lastWhole;",
                             "kept = null;"),
                     "LateGroupTest",
@@ -254,7 +254,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "Late group: reads keep to the last whole frame for the whole staleness limit",
-                            "runtime/frame/Refuge.java",
+                            "runtime/frame/LastCompleteFrame.java",
                             "Math.max(sinceMicros, now - mostAgeMicros)",
                             "sinceMicros"),
                     "LateGroupTest",
@@ -358,7 +358,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "Time: an update that calls reads sees its frame",
-                            "updates/propose/Trial.java",
+                            "updates/lead/UpdateAttempt.java",
                             "new Try(frame, cut.timeAt(frame),",
                             "new Try(frame, frame,"),
                     "WallClockTest",
@@ -390,7 +390,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "An update reads at a block that was sealed before it arrived",
-                            "updates/propose/Trial.java",
+                            "updates/lead/UpdateAttempt.java",
                             "previous > sealedOnArrival",
                             "previous > 0"),
                     "ChainedUpdateTest",
@@ -403,7 +403,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "Pace: a plain update goes between two tries of a frame",
-                            "updates/propose/Trial.java",
+                            "updates/lead/UpdateAttempt.java",
                             "claim(cut, attempt, true);",
                             ""),
                     "HotAccountTest",
@@ -411,7 +411,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "Pace: two tries wait for each other",
-                            "updates/propose/Trial.java",
+                            "updates/lead/UpdateAttempt.java",
                             "(at != null || claim.frame() != yieldedFrame)",
                             "claim.frame() != yieldedFrame"),
                     "HotAccountTest",
@@ -435,7 +435,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A proof waits for a frame that its signers have lost",
-                            "reads/proof/Canvass.java",
+                            "reads/proof/SignatureCollector.java",
                             "tooOld = true;",
                             ""),
                     "LateProofTest",
@@ -467,7 +467,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "Keys for deletes have no room of their own",
-                            "updates/propose/KeyRoom.java",
+                            "updates/lead/KeyRoom.java",
                             "&& !shrinks(ready)",
                             ""),
                     "IdempotencyKeysTest",
@@ -475,7 +475,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "Keys are refused by what all services hold",
-                            "updates/propose/KeyRoom.java",
+                            "updates/lead/KeyRoom.java",
                             "held.getOrDefault(run.catalog().serviceNameOf(shard), 0L)",
                             "run.keyBytes()"),
                     "IdempotencyKeysTest",
@@ -483,7 +483,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "Keys of other services leave a quiet one nothing",
-                            "updates/propose/KeyRoom.java",
+                            "updates/lead/KeyRoom.java",
                             "ownPartsBytes / Math.max(1, held.size())",
                             "0"),
                     "IdempotencyKeysTest",
@@ -491,7 +491,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "Keys stay in a shard that has no use for them",
-                            "updates/propose/StepJob.java",
+                            "updates/lead/StepJob.java",
                             "KeyInheritance.thin(row, owned).ifPresent(cut::add);",
                             ""),
                     "IdempotencyKeysTest",
@@ -523,7 +523,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A claimant's reads go to a reader while a group is silent",
-                            "updates/propose/Trial.java",
+                            "updates/lead/UpdateAttempt.java",
                             "return claiming && leading.inquiries()",
                             "return deadlineAt < 0 && leading.inquiries()"),
                     "UnrelatedSilenceTest",
@@ -808,7 +808,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A message takes over the trial of another",
-                            "updates/propose/InboxJob.java",
+                            "updates/mail/InboxJob.java",
                             "trial == null || triedSequence != message.sequence()",
                             "trial == null"),
                     "DiscardedMessagesTest",
@@ -880,7 +880,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A resharding's timer runs in the old shard",
-                            "updates/propose/Addressee.java",
+                            "updates/mail/Addressee.java",
                             "name = ownerOf(cut, limits, subject).name();",
                             ""),
                     "ReshardTest",
@@ -973,7 +973,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "The last rows of a table are not read again",
-                            "updates/propose/Reread.java",
+                            "updates/deploy/Reread.java",
                             "rows -> !rows.isEmpty(),",
                             "rows -> rows.size() == PAGE_ROWS,"),
                     "StoredDataTest",
@@ -1026,7 +1026,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A message fails although its version is on its way",
-                            "updates/propose/InboxJob.java",
+                            "updates/mail/InboxJob.java",
                             "|| Candidates.hasOneFor(",
                             "|| !Candidates.hasOneFor("),
                     "EvolvingTypesTest",
@@ -1050,7 +1050,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A deployment does not read messages again",
-                            "updates/propose/Reread.java",
+                            "updates/deploy/Reread.java",
                             "if (next.program().mayRefuseMessagesOf(running))",
                             "if (next == null)"),
                     "StoredDataTest",
@@ -1066,7 +1066,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A row that was unreadable before keeps out a fix",
-                            "updates/propose/Readability.java",
+                            "updates/lead/StoredDataCheck.java",
                             "old == null || whyUnreadable(read, old) == null",
                             "reason != null"),
                     "StoredDataTest",
@@ -1114,7 +1114,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A full group fails messages that are in nobody's way",
-                            "updates/propose/InboxJob.java",
+                            "updates/mail/InboxJob.java",
                             "if (search == null && !inTheWay) {",
                             "if (!inTheWay) { return fail(cut, message, e.failure()); } if (search == null) {"),
                     "FailedMessagesTest",
@@ -1122,7 +1122,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A full group fails messages that are in the way of a delete",
-                            "updates/propose/InboxJob.java",
+                            "updates/mail/InboxJob.java",
                             "&& message.sequence() > skippedUpTo)",
                             "&& message.sequence() > skippedUpTo && makesRoom == 0)"),
                     "FailedMessagesTest",
@@ -1130,7 +1130,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "Held timers stop their shard's later ones",
-                            "updates/propose/DueTimers.java",
+                            "updates/mail/DueTimers.java",
                             "frontier = timer.place().next();",
                             "if (!held.isEmpty()) { return; } frontier = timer.place().next();"),
                     "HeldTimersTest",
@@ -1138,7 +1138,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "An update does not wait to hear that its reads are in order",
-                            "updates/propose/Trial.java",
+                            "updates/lead/UpdateAttempt.java",
                             "return verdict == Verdict.STAND;",
                             "return verdict != Verdict.RUN;"),
                     "OrderTest",
@@ -1146,7 +1146,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "Due timers fill their queue",
-                            "updates/propose/DueTimers.java",
+                            "updates/mail/DueTimers.java",
                             "1, MOST_QUEUED)",
                             "1_000_000, 1_000_000)"),
                     "TimerBacklogTest",
@@ -1154,7 +1154,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A timer that is set behind a backlog is missed",
-                            "updates/propose/DueTimers.java",
+                            "updates/mail/DueTimers.java",
                             "if (place.isBefore(frontier))",
                             "if (place.isBefore(Timer.Place.FIRST))"),
                     "TimerBacklogTest",
@@ -1162,7 +1162,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A timer waits for ever behind clients' messages",
-                            "updates/propose/DueTimers.java",
+                            "updates/mail/DueTimers.java",
                             ">= waiting.turnAfter()",
                             "< 0"),
                     "TimerBacklogTest",
@@ -1202,7 +1202,7 @@ class ScriptedBugsTest {
             new Case(
                     new PlantedBug(
                             "A timer fires early with another",
-                            "updates/propose/TimerJob.java",
+                            "updates/mail/TimerJob.java",
                             ", Long.MAX_VALUE);",
                             " + 100_000, Long.MAX_VALUE);"),
                     "DelayedMessagesTest",

@@ -1,6 +1,6 @@
 package dev.stillframe.core.across.backup;
 
-import dev.stillframe.core.across.rejoin.Setback;
+import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
@@ -136,7 +136,7 @@ public final class Pins {
 
     private void take(Pin wanted) {
         AppliedBlock block = serving.getAsBoolean() ? ledger.atFrame(wanted.frame) : null;
-        if (block == null || Setback.keepsApart(block, node.topology())) {
+        if (block == null || HistoryLoss.keepsApart(block, node.topology())) {
             pin = null;
             wanted.pinned.accept(new Failure(Code.UNAVAILABLE, "it has not sealed that frame, or no longer holds it"));
             return;

@@ -1,7 +1,7 @@
 package dev.stillframe.core.across.backup;
 
 import dev.stillframe.core.across.move.Retirement;
-import dev.stillframe.core.across.rejoin.Setback;
+import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Sha256;
@@ -64,7 +64,7 @@ public final class Restoration {
     private static Snapshot withNoRemoval(Snapshot state) {
         Draft draft = state.edit();
         Retirement.forget(draft);
-        Setback.forget(draft);
+        HistoryLoss.forget(draft);
         return draft.commit();
     }
 

@@ -16,7 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What a group that is apart asks the others, and what they answer. {@code noticedAt} is its {@link Setback}'s. */
+/** What a group that is apart asks the others, and what they answer. {@code noticedAt} is its {@link HistoryLoss}'s. */
 public sealed interface RejoinNote extends LinkMessage {
     record Question(long noticedAt) implements RejoinNote {}
 

@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One term's part in bringing a group back after a {@link Setback}, as that group or as another. A term is either apart
+ * One term's part in bringing a group back after a {@link HistoryLoss}, as that group or as another. A term is either apart
  * from beginning to end or not at all, and other groups answer only in a term that began after the setback. So nothing that
  * a leader holds in memory, such as an inbox or a move's last word, can have come of the lost entries.
  */
@@ -59,7 +59,7 @@ public final class Rejoiner {
         this.gathering = new Gathering(node, ledger, leaders, steps);
         this.term = raft.term();
         this.begunAt = node.clock().now();
-        this.apart = Setback.keepsApart(ledger.certified(), node.topology());
+        this.apart = HistoryLoss.keepsApart(ledger.certified(), node.topology());
     }
 
     /** Whether this term must take no update, message, move or resharding. */
@@ -69,7 +69,7 @@ public final class Rejoiner {
 
     /** Whether this term is about to end, so that the next can serve. */
     public boolean isOver() {
-        return apart != Setback.keepsApart(ledger.certified(), node.topology());
+        return apart != HistoryLoss.keepsApart(ledger.certified(), node.topology());
     }
 
     public void receive(int from, RejoinNote note) {
@@ -77,13 +77,14 @@ public final class Rejoiner {
         switch (note) {
             case RejoinNote.Question question when begunAt < question.noticedAt() -> raft.standAgain(false);
             case RejoinNote.Question question -> {
-                if (!Setback.isUnnoticed(certified.state(), term, node.topology())) {
+                if (!HistoryLoss.isUnnoticed(certified.state(), term, node.topology())) {
                     long ids = certified.header().tally().ids();
                     node.send(from, Ties.of(question.noticedAt(), node.group(), certified.state(), ids));
                 }
             }
             case Ties ties -> {
-                if (apart && ties.noticedAt() == Setback.of(certified.state()).noticedAt()) {
+                if (apart
+                        && ties.noticedAt() == HistoryLoss.of(certified.state()).noticedAt()) {
                     answers.put(ties.group(), ties);
                     seenHeight = -1;
                 }
@@ -93,7 +94,7 @@ public final class Rejoiner {
 
     /** For a term that is apart. */
     public void receive(MoveNote note) {
-        if (!isOver() && !Setback.isUnnoticed(ledger.certified().state(), term, node.topology())) {
+        if (!isOver() && !HistoryLoss.isUnnoticed(ledger.certified().state(), term, node.topology())) {
             gathering.receive(note);
         }
     }
@@ -103,7 +104,7 @@ public final class Rejoiner {
             raft.standAgain(false);
             return;
         }
-        if (!apart || Setback.isUnnoticed(ledger.certified().state(), term, node.topology())) {
+        if (!apart || HistoryLoss.isUnnoticed(ledger.certified().state(), term, node.topology())) {
             return;
         }
         gathering.turn();
@@ -112,14 +113,15 @@ public final class Rejoiner {
             askAt = node.now() + ASK_AGAIN_MICROS;
             node.timers().wakeAt(askAt);
             var question = new RejoinNote.Question(
-                    Setback.of(ledger.certified().state()).noticedAt());
+                    HistoryLoss.of(ledger.certified().state()).noticedAt());
             silentGroups().forEach(group -> Mover.tell(node, leaders, group, question));
         }
         if (due || seenHeight != ledger.certified().height()) {
             seenHeight = ledger.certified().height();
             if (!reshardings.pursue() && silentGroups().isEmpty()) {
                 // Every frame in which the group serves again must lie after its lost time.
-                steps.take("rejoining", Setback.of(ledger.certified().state()).noticedAt(), this::square);
+                steps.take(
+                        "rejoining", HistoryLoss.of(ledger.certified().state()).noticedAt(), this::square);
             } else if (LostMoves.canClearAlone(ledger.certified().state(), gathering)) {
                 // A move would keep a silent group from being removed.
                 steps.take("rejoining", 0, edit -> LostMoves.clear(edit, node, gathering, _ -> true));
@@ -153,10 +155,11 @@ public final class Rejoiner {
                 .map(group -> Objects.requireNonNull(answers.get(group)))
                 .toList();
         try {
-            new Squaring(node, edit, catalog, ledger.tip().header().tally().ids(), others)
+            new Reconciliation(
+                            node, edit, catalog, ledger.tip().header().tally().ids(), others)
                     .advance(reshardings, gathering);
             obstacle = null;
-        } catch (Squaring.Obstacle e) {
+        } catch (Reconciliation.Obstacle e) {
             obstacle = e.getMessage();
             answers.clear();
         }

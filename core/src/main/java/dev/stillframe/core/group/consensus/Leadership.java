@@ -10,7 +10,7 @@ final class Leadership implements Role {
     private static final byte[] EMPTY = {};
 
     private final Handover handover;
-    private final Thrift thrift;
+    private final EagerFollowers thrift;
     private final RaftMember member;
     private final Entries entries;
     private final List<Progress> followers = new ArrayList<>();
@@ -31,7 +31,7 @@ final class Leadership implements Role {
         this.waived = waived;
         this.electedMicros = member.nowMicros();
         regroup();
-        this.thrift = new Thrift(member, followers);
+        this.thrift = new EagerFollowers(member, followers);
         this.handover = new Handover(member, followers);
         this.firstIndex = member.log.append(member.term(), EMPTY);
         this.markedEpoch = member.epoch();

@@ -23,7 +23,7 @@ final class RaftMember {
     final Budget budget;
     final Raft.Events events;
     final Joins joins;
-    final Forbearance forbearance = new Forbearance();
+    final SlowLeaderTimeout forbearance = new SlowLeaderTimeout();
 
     private final Settings settings;
     private final Host host;

@@ -6,7 +6,7 @@ import dev.stillframe.core.runtime.call.Failure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** How an {@link Errand} ended. */
+/** How an {@link FetchBatch} ended. */
 public sealed interface Fetched {
     /** A replica's answer: as many of the rows and then the ranges, in order, as fitted in one message. */
     record Served(int node, long height, List<byte @Nullable []> values, List<List<Entry>> scans) implements Fetched {}

@@ -25,7 +25,7 @@ public final class Fetches {
     private static final long ROW_MICROS = 1;
     private static final long BATCH_MICROS = 50;
 
-    private record Held(Errand errand, long untilMicros) {}
+    private record Held(FetchBatch errand, long untilMicros) {}
 
     private record Arrival(Trip trip, Fetched.Served served) {}
 
@@ -65,7 +65,7 @@ public final class Fetches {
     }
 
     /** Any thread: whether an errand may as well wait to be started until {@link #isRoundDue}. */
-    public boolean needsRound(Errand errand) {
+    public boolean needsRound(FetchBatch errand) {
         return !errand.awaitsFeed && errand.group != node.group();
     }
 
@@ -74,7 +74,7 @@ public final class Fetches {
         return rounds.isDue();
     }
 
-    public void start(Errand errand) {
+    public void start(FetchBatch errand) {
         if (errand.awaitsFeed) {
             held.add(new Held(errand, node.now() + FEED_PATIENCE_MICROS));
         } else {
@@ -203,7 +203,7 @@ public final class Fetches {
     }
 
     private boolean release(Held waiting) {
-        Errand errand = waiting.errand();
+        FetchBatch errand = waiting.errand();
         if (cursor.sealed(errand.group) >= errand.frame) {
             errand.end(new Fetched.CaughtUp());
         } else if (!node.timers().isDue(waiting.untilMicros())) {
@@ -217,7 +217,7 @@ public final class Fetches {
         return true;
     }
 
-    private void send(Errand errand) {
+    private void send(FetchBatch errand) {
         AppliedBlock block = own != null && errand.group == node.group() ? own.at(errand.frame) : null;
         if (block != null) {
             errand.end(new Fetched.Lent(block.height(), block.state(), loanEpoch.get()));

@@ -49,7 +49,7 @@ final class Rounds {
         this.boarding = new Trip[node.settings().groupRoom()];
     }
 
-    void add(Errand errand) {
+    void add(FetchBatch errand) {
         Trip trip = boarding[errand.group];
         if (trip != null && trip.takes(errand)) {
             trip.add(errand);

@@ -27,24 +27,24 @@ final class Trip {
     long sentAt;
     long retryAt;
 
-    private final List<Errand> errands = new ArrayList<>();
+    private final List<FetchBatch> errands = new ArrayList<>();
     private final List<Fetch.Scan> scans = new ArrayList<>(0);
 
-    Trip(Errand first) {
+    Trip(FetchBatch first) {
         this.group = first.group;
         this.frame = first.frame;
         add(first);
     }
 
     /** Scans go alone, since a long one sends its whole fetch to a slower queue. */
-    boolean takes(Errand errand) {
+    boolean takes(FetchBatch errand) {
         return errand.frame == frame
                 && scans.isEmpty()
                 && errand.ranges().isEmpty()
-                && keys.size() + errand.rows().size() <= Errand.MOST_ROWS;
+                && keys.size() + errand.rows().size() <= FetchBatch.MOST_ROWS;
     }
 
-    void add(Errand errand) {
+    void add(FetchBatch errand) {
         errands.add(errand);
         deadlineAt = Math.max(deadlineAt, errand.deadlineAt);
         for (Lookup row : errand.rows()) {
@@ -83,7 +83,7 @@ final class Trip {
     /** Gives each errand its part, which is short or empty if the answer was full. */
     void end(Fetched.Served served) {
         int first = 0;
-        for (Errand errand : errands) {
+        for (FetchBatch errand : errands) {
             int end = Math.min(first + errand.rows().size(), served.values().size());
             errand.end(new Fetched.Served(
                     served.node(), served.height(), served.values().subList(first, end), served.scans()));

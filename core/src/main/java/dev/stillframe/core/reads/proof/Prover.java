@@ -56,7 +56,7 @@ final class Prover {
         final byte @Nullable [] trace;
         final Consumer<Response> done;
         final @Nullable Runnable runAgain;
-        final TreeMap<Integer, Canvass> missing = new TreeMap<>();
+        final TreeMap<Integer, SignatureCollector> missing = new TreeMap<>();
         final List<Evidence> found = new ArrayList<>();
         long patienceMicros = FIRST_PATIENCE_MICROS;
         long retryAt;
@@ -112,7 +112,8 @@ final class Prover {
         long id = nextId++;
         rangesOf(read).forEach((group, ranges) -> {
             Attest attest = Attest.of(id, read.terms().frame(), ranges, format);
-            proving.missing.put(group, new Canvass(node, group, sources[group], attest, proving.terms.deadlineAt()));
+            proving.missing.put(
+                    group, new SignatureCollector(node, group, sources[group], attest, proving.terms.deadlineAt()));
             proving.askingBytes +=
                     attest.bytes() * (format == Extract.FORMAT ? node.topology().replicas() : 1);
         });
@@ -122,7 +123,7 @@ final class Prover {
         if (!node.memory().mayGrow(0, proving.askingBytes)) {
             throw new Refusal(overloaded());
         }
-        proving.missing.values().forEach(Canvass::ask);
+        proving.missing.values().forEach(SignatureCollector::ask);
         open.put(id, proving);
         proving.retryAt = nextRetry(proving);
         recount();
@@ -160,7 +161,7 @@ final class Prover {
     void receive(int from, Attested attested) {
         int group = node.topology().groupOf(from);
         Proving proving = open.get(attested.id());
-        Canvass canvass = proving == null ? null : proving.missing.get(group);
+        SignatureCollector canvass = proving == null ? null : proving.missing.get(group);
         if (proving == null || canvass == null) {
             return;
         }
@@ -195,11 +196,11 @@ final class Prover {
                 late.add(id);
             } else if (proving.runAgain != null
                     && node.timers().isDue(proving.retryAt)
-                    && proving.missing.values().stream().anyMatch(Canvass::isTooOld)) {
+                    && proving.missing.values().stream().anyMatch(SignatureCollector::isTooOld)) {
                 outrun.put(id, proving.runAgain);
             } else if (node.timers().isDue(proving.retryAt)) {
                 proving.missing.keySet().forEach(silent::set);
-                proving.missing.values().forEach(Canvass::retry);
+                proving.missing.values().forEach(SignatureCollector::retry);
                 proving.patienceMicros = Math.min(2 * proving.patienceMicros, MOST_PATIENCE_MICROS);
                 proving.retryAt = nextRetry(proving);
                 node.timers().wakeAt(proving.retryAt);
@@ -287,7 +288,7 @@ final class Prover {
     }
 
     private static Failure lateness(Proving proving) {
-        if (proving.missing.values().stream().anyMatch(Canvass::isHeldUp)) {
+        if (proving.missing.values().stream().anyMatch(SignatureCollector::isHeldUp)) {
             return signersBusy();
         }
         return proving.missing.isEmpty()

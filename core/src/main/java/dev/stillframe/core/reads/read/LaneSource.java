@@ -16,8 +16,8 @@ import dev.stillframe.core.reads.chain.Question;
 import dev.stillframe.core.reads.chain.ScannedRows;
 import dev.stillframe.core.reads.chain.Source;
 import dev.stillframe.core.reads.chain.Terms;
-import dev.stillframe.core.reads.fetch.Errand;
 import dev.stillframe.core.reads.fetch.Fetch;
+import dev.stillframe.core.reads.fetch.FetchBatch;
 import dev.stillframe.core.reads.fetch.Fetched;
 import dev.stillframe.core.reads.store.Cursor;
 import dev.stillframe.core.reads.store.RowSink;
@@ -59,7 +59,7 @@ final class LaneSource implements Source {
     private final ArrayDeque<Loan> loans = new ArrayDeque<>();
     private @Nullable Catalog lastCatalog;
     private long forgetAt = Long.MAX_VALUE;
-    private final List<Errand> gathering = new ArrayList<>();
+    private final List<FetchBatch> gathering = new ArrayList<>();
     private long remoteLookups;
 
     LaneSource(Lane lane, Cursor cursor) {
@@ -178,7 +178,7 @@ final class LaneSource implements Source {
 
     /** Ends a turn: sends the misses of all its chains, one batch for each group. Returns when it needs another. */
     long flush(long now) {
-        gathering.removeIf(Errand::prune);
+        gathering.removeIf(FetchBatch::prune);
         gathering.forEach(reads::fetch);
         gathering.clear();
         if (now >= forgetAt) {
@@ -200,13 +200,13 @@ final class LaneSource implements Source {
                 return;
             }
         }
-        Errand errand = new Errand(
+        FetchBatch errand = new FetchBatch(
                 lookup.group(), lookup.frame(), awaitsFeed, (ended, how) -> lane.post(() -> fetched(ended, how)));
         errand.add(lookup);
         gathering.add(errand);
     }
 
-    private void fetched(Errand errand, Fetched how) {
+    private void fetched(FetchBatch errand, Fetched how) {
         switch (how) {
             case Fetched.Served served -> fill(errand, served);
             case Fetched.Lent lent -> borrow(errand, lent);
@@ -216,7 +216,7 @@ final class LaneSource implements Source {
     }
 
     /** What the answer had no room for is asked for again. */
-    private void fill(Errand errand, Fetched.Served served) {
+    private void fill(FetchBatch errand, Fetched.Served served) {
         for (int i = 0; i < served.values().size(); i++) {
             errand.rows().get(i).fill(served.values().get(i), served.height(), served.node());
         }
@@ -235,7 +235,7 @@ final class LaneSource implements Source {
     }
 
     /** The state is kept for a moment, so that the rows which follow from these need no second trip. */
-    private void borrow(Errand errand, Fetched.Lent lent) {
+    private void borrow(FetchBatch errand, Fetched.Lent lent) {
         if (loanOf(errand.group(), errand.frame()) == null) {
             if (loans.size() == MOST_LOANS) {
                 loans.removeLast();
@@ -274,7 +274,7 @@ final class LaneSource implements Source {
         }
     }
 
-    private static void forEachWanted(Errand errand, Consumer<Lookup> action) {
+    private static void forEachWanted(FetchBatch errand, Consumer<Lookup> action) {
         for (List<Lookup> lookups : List.of(errand.rows(), errand.ranges())) {
             for (Lookup lookup : lookups) {
                 if (lookup.isWanted()) {

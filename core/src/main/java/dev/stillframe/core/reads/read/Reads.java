@@ -3,7 +3,7 @@ package dev.stillframe.core.reads.read;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.reads.chain.Footprint;
-import dev.stillframe.core.reads.fetch.Errand;
+import dev.stillframe.core.reads.fetch.FetchBatch;
 import dev.stillframe.core.reads.fetch.Fetches;
 import dev.stillframe.core.reads.fetch.OwnRows;
 import dev.stillframe.core.reads.proof.Proofs;
@@ -220,7 +220,7 @@ public final class Reads {
     }
 
     /** Any thread. */
-    void fetch(Errand errand) {
+    void fetch(FetchBatch errand) {
         (fetches.needsRound(errand) ? errands : mailbox).post(() -> fetches.start(errand));
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * Ties stamps to this node's monotonic clock, with no trust in any other clock. An anchor says that at some time here, a
  * group had sealed nothing after some stamp. That bounds what this group had acknowledged by then. It bounds any other
- * group's too, once that one's {@link Word} has heard a later seal of the first, since the word must then be younger than
+ * group's too, once that one's {@link OrderReport} has heard a later seal of the first, since the word must then be younger than
  * the anchor. So one round trip to any group dates them all.
  */
 final class Anchors {
@@ -30,7 +30,7 @@ final class Anchors {
     private final Bound[] youngest;
 
     /** By group, the word that has been tried with every anchor up to {@link #triedNumber}. */
-    private final Word[] tried;
+    private final OrderReport[] tried;
 
     private long triedNumber;
     private long triedStable;
@@ -41,7 +41,7 @@ final class Anchors {
     Anchors(Node node) {
         this.reached = new Bound[node.settings().groupRoom()];
         this.youngest = new Bound[reached.length];
-        this.tried = new Word[reached.length];
+        this.tried = new OrderReport[reached.length];
         forget(Long.MIN_VALUE);
     }
 
@@ -75,7 +75,7 @@ final class Anchors {
 
     /** Brings the bounds of these groups up to date with their words. */
     @SuppressWarnings("ReferenceEquality") // The table keeps one object for each word.
-    void date(List<Integer> groups, Word[] words, long stable) {
+    void date(List<Integer> groups, OrderReport[] words, long stable) {
         for (int group : groups) {
             boolean unreached = stable > triedStable && youngest[group].atMicros() > reached[group].atMicros();
             date(group, words[group], stable, unreached || words[group] != tried[group] ? 0 : triedNumber);
@@ -111,7 +111,7 @@ final class Anchors {
         return version;
     }
 
-    private void date(int group, Word word, long stable, long afterNumber) {
+    private void date(int group, OrderReport word, long stable, long afterNumber) {
         int witness = group;
         long heard = Long.MAX_VALUE;
         long doubt = 0;

@@ -31,7 +31,7 @@ public final class Choice {
     private @Nullable BitSet settled;
 
     private View view = View.NONE;
-    private Word[] words = view.words();
+    private OrderReport[] words = view.words();
     /** The groups of the run that is being judged, or null before a run. */
     private @Nullable Heights touched;
 
@@ -164,7 +164,7 @@ public final class Choice {
         return earliest <= frame ? Verdict.STAND : run(Math.clamp(now.stable(), earliest, latest), now, now.words());
     }
 
-    private Verdict run(long at, View by, Word[] byWords) {
+    private Verdict run(long at, View by, OrderReport[] byWords) {
         frame = Math.max(oldest, at);
         oldest = frame;
         view = by;
@@ -194,13 +194,13 @@ public final class Choice {
         return settled != null && settled.get(group) && frame >= oldest;
     }
 
-    private long oldestFor(int group, View by, Word[] byWords) {
+    private long oldestFor(int group, View by, OrderReport[] byWords) {
         long recent = by.acknowledgedBy(group, since);
         if (token == 0) {
             return recent;
         }
         // The token may be from any group. If this one has not heard them all, only a fresh read can be sure.
-        Word word = View.wordOf(group, byWords);
+        OrderReport word = View.wordOf(group, byWords);
         return word.groups() >= byWords.length && word.leastHeard(0) >= token
                 ? Math.max(recent, word.mostDoubt())
                 : by.acknowledgedBy(group, arrivedAt);

@@ -14,7 +14,7 @@ import dev.stillframe.core.runtime.call.Heights;
  * @param mostDoubt the latest doubt of any word, or the end of time unless every group is live and knows of every other
  */
 record Cover(
-        Word[] words,
+        OrderReport[] words,
         long newest,
         long bar,
         Heights live,
@@ -22,10 +22,10 @@ record Cover(
         long heardByAll,
         long liveEarliest,
         long mostDoubt) {
-    static final Cover NONE = new Cover(new Word[0], 0, 1, new Heights(0), 0, 0, 0, Long.MAX_VALUE);
+    static final Cover NONE = new Cover(new OrderReport[0], 0, 1, new Heights(0), 0, 0, 0, Long.MAX_VALUE);
 
     static Cover of(Topology topology, SealTable table, long silentMicros) {
-        Word[] words = table.copyOfWords();
+        OrderReport[] words = table.copyOfWords();
         long bar = Math.max(1, table.newest() - silentMicros);
         Heights live = new Heights(words.length);
         long covered = table.newest();

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** A leader's {@link Word words} on their way: it drafts one for each round of seals, and its followers confirm it. */
+/** A leader's {@link OrderReport words} on their way: it drafts one for each round of seals, and its followers confirm it. */
 final class Drafts {
     private static final int MOST_UNCONFIRMED = 32;
 
@@ -14,7 +14,7 @@ final class Drafts {
      * @param questions by asker
      * @param awaited whether anybody waits for it
      */
-    private record Draft(Word word, long pulseAt, Map<Integer, Long> questions, boolean awaited) {}
+    private record Draft(OrderReport word, long pulseAt, Map<Integer, Long> questions, boolean awaited) {}
 
     private final Node node;
     private final Horizon horizon;
@@ -73,7 +73,7 @@ final class Drafts {
     }
 
     private void draft(boolean wanted) {
-        Word word = hold.draft(++number);
+        OrderReport word = hold.draft(++number);
         boolean alone = node.topology().groupNumbers().size() == 1;
         if (alone) {
             // It says nothing of any other group, so there is nothing to confirm.

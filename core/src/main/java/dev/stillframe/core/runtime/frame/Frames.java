@@ -47,7 +47,7 @@ public final class Frames {
     /** By group, the stamp that this node's store has reached, or 0. */
     private final long[] followed;
 
-    private final Refuge refuge;
+    private final LastCompleteFrame refuge;
     private final RecentLeast leastWallLead;
     private final List<Sought> sought = new ArrayList<>();
     private List<Waiting> waiting = new ArrayList<>();
@@ -79,7 +79,7 @@ public final class Frames {
         this.questions = new Questions(node, horizon);
         this.stalenessMicros = node.limits().micros(Limit.STALENESS_MS) / 100 * 99;
         this.followed = new long[node.settings().groupRoom()];
-        this.refuge = new Refuge(node);
+        this.refuge = new LastCompleteFrame(node);
         this.wallLeadMicros = wallLead(node.now());
         this.leastWallLead = new RecentLeast(stalenessMicros, wallLeadMicros, node.now());
     }
@@ -196,7 +196,7 @@ public final class Frames {
         return view;
     }
 
-    Refuge refuge() {
+    LastCompleteFrame refuge() {
         return refuge;
     }
 
@@ -267,7 +267,7 @@ public final class Frames {
     /** Bounds that are not brought up to date stay true, and only make a read wait for the next turn. */
     private View nextView(long covered, boolean dating) {
         View last = view;
-        Word[] words = cover.words();
+        OrderReport[] words = cover.words();
         boolean advanced = cover.live().next(0) >= 0 && covered > last.stable();
         long stable = advanced ? covered : last.stable();
         stableIsInOrder = advanced ? cover.ordersAll(stable) : stableIsInOrder;
@@ -277,7 +277,7 @@ public final class Frames {
             datedAt = node.now();
             anchors.date(node.topology().groupNumbers(), words, stable);
         }
-        Word[] stableWords = advanced ? words : last.stableWords();
+        OrderReport[] stableWords = advanced ? words : last.stableWords();
         return new View(
                 stable,
                 stableWords,

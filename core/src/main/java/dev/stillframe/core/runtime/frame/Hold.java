@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /**
  * Which of a leader's replies may go out. One waits until every group has sealed its stamp, so that whatever is sent
  * afterwards is stamped later. A group that has been silent for long enough is left out, so that it stops no other, and
- * the reply is then in <em>doubt</em> with that group, which the next {@link Word} says.
+ * the reply is then in <em>doubt</em> with that group, which the next {@link OrderReport} says.
  */
 public final class Hold {
     private static final int MOST_STRAGGLERS = 4;
@@ -111,20 +111,20 @@ public final class Hold {
     }
 
     /** What this leader would say now. */
-    Word draft(long number) {
+    OrderReport draft(long number) {
         List<Integer> groups = node.topology().groupNumbers();
         long heard = commonSeal(groups);
         for (int group : groups) {
             // A doubt that the group has sealed past is behind every frame in use, and needs no entry of its own.
             doubt = doubts[group] <= table.sealed(group) ? Math.max(doubt, doubts[group]) : doubt;
         }
-        List<Word.Lag> exceptions = new ArrayList<>();
+        List<OrderReport.Lag> exceptions = new ArrayList<>();
         for (int group : groups) {
             if (table.sealed(group) < heard || doubts[group] > doubt) {
-                exceptions.add(new Word.Lag(group, Math.min(heard, table.sealed(group)), doubts[group]));
+                exceptions.add(new OrderReport.Lag(group, Math.min(heard, table.sealed(group)), doubts[group]));
             }
         }
-        return new Word(ownSeal, number, knownGroups, heard, doubt, List.copyOf(exceptions));
+        return new OrderReport(ownSeal, number, knownGroups, heard, doubt, List.copyOf(exceptions));
     }
 
     /** The seal that a word claims of most groups. It leaves out the silent, and only a few more, so that words stay short. */

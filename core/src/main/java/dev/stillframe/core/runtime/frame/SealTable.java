@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest seal and {@link Word} that this node knows of each group. Each is a fact that only a later one replaces, so
+ * The newest seal and {@link OrderReport} that this node knows of each group. Each is a fact that only a later one replaces, so
  * tables may travel by any way, in any order, and no promise depends on who passed them on.
  */
 final class SealTable {
@@ -19,7 +19,7 @@ final class SealTable {
     private final Node node;
     private final Leaders leaders;
     private final long[] sealed;
-    private final Word[] words;
+    private final OrderReport[] words;
 
     // What each word comes to, so that a look at every group need not visit the words.
     private final long[] wordSealed;
@@ -43,8 +43,8 @@ final class SealTable {
         this.node = node;
         this.leaders = leaders;
         this.sealed = new long[node.settings().groupRoom()];
-        this.words = new Word[sealed.length];
-        Arrays.fill(words, Word.NONE);
+        this.words = new OrderReport[sealed.length];
+        Arrays.fill(words, OrderReport.NONE);
         this.wordSealed = new long[sealed.length];
         this.leastHeard = new long[sealed.length];
         this.mostDoubt = new long[sealed.length];
@@ -54,7 +54,7 @@ final class SealTable {
         return sealed[group];
     }
 
-    Word word(int group) {
+    OrderReport word(int group) {
         return words[group];
     }
 
@@ -62,7 +62,7 @@ final class SealTable {
         return wordSealed[group];
     }
 
-    /** As {@link Word#leastHeard}. */
+    /** As {@link OrderReport#leastHeard}. */
     long leastHeard(int group, long bar) {
         return leastHeard[group] >= bar ? leastHeard[group] : words[group].leastHeard(bar);
     }
@@ -71,7 +71,7 @@ final class SealTable {
         return mostDoubt[group];
     }
 
-    Word[] copyOfWords() {
+    OrderReport[] copyOfWords() {
         return Arrays.copyOf(words, node.topology().groupBound());
     }
 
@@ -161,7 +161,7 @@ final class SealTable {
         }
     }
 
-    void add(int group, Word word) {
+    void add(int group, OrderReport word) {
         if (word.isAfter(words[group])) {
             words[group] = word;
             wordSealed[group] = word.sealed();
@@ -225,7 +225,7 @@ final class SealTable {
             long term = in.varint();
             long stamp = base - in.varint();
             boolean present = topology.hasGroup(group);
-            Word word = Word.read(in, stamp, present ? words[group] : Word.NONE);
+            OrderReport word = OrderReport.read(in, stamp, present ? words[group] : OrderReport.NONE);
             if (present) {
                 if (term > leaders.term(group)) {
                     leaders.learn(topology.node(group, leader), term);

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * A leader's exchange with the other groups, for one term. Each round of blocks has two steps. First every leader tells
  * its {@link Sections hub} of its seal and hears of all the others, which releases replies. Then it has its followers
- * confirm a {@link Word}, and the words go by way of the hubs to the nodes that serve reads.
+ * confirm a {@link OrderReport}, and the words go by way of the hubs to the nodes that serve reads.
  */
 public final class Seals {
     /** How often a group with nothing to do seals. */

@@ -18,8 +18,8 @@ import dev.stillframe.core.runtime.frame.Anchors.Bound;
  */
 record View(
         long stable,
-        Word[] stableWords,
-        Word[] words,
+        OrderReport[] stableWords,
+        OrderReport[] words,
         long heardByAll,
         long newest,
         Heights live,
@@ -33,8 +33,8 @@ record View(
     static final long UNKNOWN = Long.MAX_VALUE;
     static final View NONE = new View(
             0,
-            new Word[0],
-            new Word[0],
+            new OrderReport[0],
+            new OrderReport[0],
             0,
             0,
             new Heights(0),
@@ -46,13 +46,13 @@ record View(
             0,
             0);
 
-    static Word wordOf(int group, Word[] words) {
-        return group < words.length ? words[group] : Word.NONE;
+    static OrderReport wordOf(int group, OrderReport[] words) {
+        return group < words.length ? words[group] : OrderReport.NONE;
     }
 
     /** Whether a run meets every rule of its {@link Choice} whichever groups it touched, as nearly all do. */
     @SuppressWarnings("ReferenceEquality")
-    boolean vouchesFor(long frame, Word[] by, long sinceMicros, Heights touched) {
+    boolean vouchesFor(long frame, OrderReport[] by, long sinceMicros, Heights touched) {
         return frame == stable
                 && by == stableWords
                 && vouchedAt >= sinceMicros
@@ -81,7 +81,7 @@ record View(
     }
 
     /** The earliest frame at which these groups' updates are in their true order. */
-    static long earliestInOrder(Heights touched, Word[] words) {
+    static long earliestInOrder(Heights touched, OrderReport[] words) {
         long earliest = 0;
         for (int group = firstOfSeveral(touched); group >= 0; group = touched.next(group + 1)) {
             earliest = Math.max(earliest, wordOf(group, words).doubtOf(touched));
@@ -90,7 +90,7 @@ record View(
     }
 
     /** The latest frame at which that is known. */
-    static long latestInOrder(Heights touched, Word[] words) {
+    static long latestInOrder(Heights touched, OrderReport[] words) {
         long latest = Long.MAX_VALUE;
         for (int group = firstOfSeveral(touched); group >= 0; group = touched.next(group + 1)) {
             latest = Math.min(latest, wordOf(group, words).heardOf(touched));

@@ -187,7 +187,7 @@ public final class BlockRun {
 
     /** The receipt of an earlier copy of an update. {@code view} is of the previous height. */
     public @Nullable Receipt findReceipt(ReceiptIndex index, ReceiptIndex.View view, String shard, Identity identity) {
-        Shelf shelf = Shelf.of(shard, identity);
+        ReceiptTable shelf = ReceiptTable.of(shard, identity);
         ReceiptId id = receipts.idOf(identity);
         Receipt receipt = receipts.findGathered(shelf, id);
         receipt = receipt != null ? receipt : index.find(view, shelf, id, _ -> true);
@@ -197,7 +197,7 @@ public final class BlockRun {
     /** A merge can leave a shard with several receipts under one key. */
     public @Nullable Receipt findInherited(
             ReceiptIndex index, ReceiptIndex.View view, String shard, Identity identity, Predicate<Receipt> wanted) {
-        return index.find(view, Shelf.of(shard, identity), receipts.idOf(identity), wanted);
+        return index.find(view, ReceiptTable.of(shard, identity), receipts.idOf(identity), wanted);
     }
 
     /** About the most that its updates have added to the state so far: rows, messages and receipts. */

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 
 /**
- * Packs what one {@link Bundle} knows of its keyed calls. Each kind of call has a number, and is spelt out where it first
+ * Packs what one {@link ReceiptBatch} knows of its keyed calls. Each kind of call has a number, and is spelt out where it first
  * occurs.
  *
  * <pre>

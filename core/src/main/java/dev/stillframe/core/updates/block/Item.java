@@ -82,16 +82,16 @@ public sealed interface Item {
     /** Changes the regime, from this block on. */
     record Enter(Regime regime) implements Item {}
 
-    /** Stores the value of a row of a moved shard's keyed {@link Shelf}. It serves retries from the next block on. */
+    /** Stores the value of a row of a moved shard's keyed {@link ReceiptTable}. It serves retries from the next block on. */
     record Adopt(String shard, byte[] bundle) implements Item {}
 
     /** As {@link Adopt}, for keys that another shard of this group had. They keep their remaining time. */
     record Inherit(String shard, byte[] bundle) implements Item {}
 
-    /** Replaces a row of a keyed {@link Shelf} by the part that its shard still needs. */
+    /** Replaces a row of a keyed {@link ReceiptTable} by the part that its shard still needs. */
     record Thin(byte[] key, byte[] bundle) implements Item {}
 
-    /** Deletes a row of the keyed {@link Shelf} that no shard of this group needs. */
+    /** Deletes a row of the keyed {@link ReceiptTable} that no shard of this group needs. */
     record Disown(byte[] key) implements Item {}
 
     /** Replaces the group's word on where shards lie. */

@@ -25,13 +25,13 @@ public final class KeyInheritance {
      * @param ownerOf names the new shard of a shard key's hash
      */
     public static List<Item> bequeath(Entry row, int group, List<String> heirs, LongFunction<String> ownerOf) {
-        byte[] bundle = Shelf.bundleOf(row, group);
-        if (!Bundle.isSalted(bundle)) {
+        byte[] bundle = ReceiptTable.bundleOf(row, group);
+        if (!ReceiptBatch.isSalted(bundle)) {
             return heirs.stream()
                     .<Item>map(heir -> new Item.Adopt(heir, bundle))
                     .toList();
         }
-        Map<String, byte[]> parts = Bundle.divide(
+        Map<String, byte[]> parts = ReceiptBatch.divide(
                 bundle,
                 receipt -> receipt.shardKeyHash().isPresent()
                         ? ownerOf.apply(receipt.shardKeyHash().getAsLong())
@@ -51,8 +51,8 @@ public final class KeyInheritance {
             List<Entry> page = state.scan(from, end, Integer.MAX_VALUE, PAGE_BYTES, false);
             while (!page.isEmpty()) {
                 for (Entry row : page) {
-                    byte[] bundle = Shelf.bundleOf(row, group);
-                    bytes += Bundle.isSalted(bundle) ? 0 : Bundle.heapBytes(row.key(), bundle);
+                    byte[] bundle = ReceiptTable.bundleOf(row, group);
+                    bytes += ReceiptBatch.isSalted(bundle) ? 0 : ReceiptBatch.heapBytes(row.key(), bundle);
                 }
                 from = Range.of(page.getLast().key()).to();
                 page = state.scan(from, end, Integer.MAX_VALUE, PAGE_BYTES, false);
@@ -63,7 +63,7 @@ public final class KeyInheritance {
 
     /** Takes the keys out of a bundle's row that have shard keys which its shard does not own, if there are any. */
     public static Optional<Item> thin(Entry row, LongPredicate owned) {
-        Map<Boolean, byte[]> parts = Bundle.divide(
+        Map<Boolean, byte[]> parts = ReceiptBatch.divide(
                 row.value(), receipt -> receipt.shardKeyHash().stream().allMatch(owned));
         byte[] kept = parts.get(true);
         if (!parts.containsKey(false)) {

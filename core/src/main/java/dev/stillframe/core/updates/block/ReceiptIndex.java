@@ -46,7 +46,7 @@ public final class ReceiptIndex {
         int tidied;
     }
 
-    private final Map<Shelf, OfShelf> shelves = new HashMap<>();
+    private final Map<ReceiptTable, OfShelf> shelves = new HashMap<>();
     private volatile long bytes;
 
     /** Any thread may ask. It is as of the last {@link #keepUp}. */
@@ -55,7 +55,7 @@ public final class ReceiptIndex {
     }
 
     @Nullable
-    Receipt find(View view, Shelf shelf, ReceiptId id, Predicate<Receipt> wanted) {
+    Receipt find(View view, ReceiptTable shelf, ReceiptId id, Predicate<Receipt> wanted) {
         OfShelf index = shelves.computeIfAbsent(shelf, _ -> new OfShelf());
         catchUp(view, shelf, index, Long.MAX_VALUE);
         HeightTable part = index.parts[partOf(id.high())];
@@ -63,7 +63,7 @@ public final class ReceiptIndex {
                 ? null
                 : part.search(hashOf(id.high()), low -> {
                     for (Entry row : shelf.at(view.state(), view.height() + (low - (int) view.height()))) {
-                        Receipt receipt = Bundle.find(row.value(), shelf.keyed(), id);
+                        Receipt receipt = ReceiptBatch.find(row.value(), shelf.keyed(), id);
                         if (receipt != null && wanted.test(receipt)) {
                             return receipt;
                         }
@@ -77,11 +77,11 @@ public final class ReceiptIndex {
      * must be of a certified height. Returns whether it has indexed all.
      */
     public boolean keepUp(View view, long mostBytes) {
-        List<Shelf> present = Shelf.all(view.state());
+        List<ReceiptTable> present = ReceiptTable.all(view.state());
         shelves.keySet().retainAll(Set.copyOf(present));
         long leftBytes = mostBytes;
         long total = 0;
-        for (Shelf shelf : present) {
+        for (ReceiptTable shelf : present) {
             OfShelf index = shelves.computeIfAbsent(shelf, _ -> new OfShelf());
             noteOldest(view, shelf, index);
             leftBytes = catchUp(view, shelf, index, leftBytes);
@@ -91,13 +91,13 @@ public final class ReceiptIndex {
         return leftBytes > 0;
     }
 
-    private static void noteOldest(View view, Shelf shelf, OfShelf index) {
-        index.oldestHeight =
-                Shelf.heightOf(shelf.from(view.state(), 0, 1, 0).getFirst().key());
+    private static void noteOldest(View view, ReceiptTable shelf, OfShelf index) {
+        index.oldestHeight = ReceiptTable.heightOf(
+                shelf.from(view.state(), 0, 1, 0).getFirst().key());
     }
 
     /** Returns what is left of {@code mostBytes}. */
-    private static long catchUp(View view, Shelf shelf, OfShelf index, long mostBytes) {
+    private static long catchUp(View view, ReceiptTable shelf, OfShelf index, long mostBytes) {
         if (index.branch != view.branch()) {
             index.branch = view.branch();
             index.indexedHeight = index.certainHeight;
@@ -110,7 +110,7 @@ public final class ReceiptIndex {
             leftBytes -= read;
             index.indexedHeight = read <= PAGE_BYTES
                     ? view.height()
-                    : Shelf.heightOf(rows.getLast().key());
+                    : ReceiptTable.heightOf(rows.getLast().key());
             if (read > PAGE_BYTES) {
                 // The page may have ended among the bundles of one height.
                 shelf.at(view.state(), index.indexedHeight).forEach(row -> add(index, row));
@@ -121,10 +121,10 @@ public final class ReceiptIndex {
     }
 
     private static void add(OfShelf index, Entry row) {
-        long height = Shelf.heightOf(row.key());
+        long height = ReceiptTable.heightOf(row.key());
         // Until the oldest is known, nothing is dropped.
         int oldest = (int) (index.oldestHeight != 0 ? index.oldestHeight : height - (1 << 30));
-        Bundle.forEachId(row.value(), high -> {
+        ReceiptBatch.forEachId(row.value(), high -> {
             HeightTable part = index.parts[partOf(high)];
             if (part == null) {
                 part = new HeightTable();

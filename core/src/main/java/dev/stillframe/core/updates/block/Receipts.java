@@ -26,7 +26,7 @@ final class Receipts {
     private final WritableRows state;
     private final long height;
     private final long runningMicros;
-    private final Map<Shelf, Gathered> gathered = new LinkedHashMap<>();
+    private final Map<ReceiptTable, Gathered> gathered = new LinkedHashMap<>();
     private final MessageDigest sha256 = Sha256.create();
     private String lastKey = "";
     private @Nullable ReceiptId lastId;
@@ -62,7 +62,7 @@ final class Receipts {
     }
 
     void add(String shard, Identity identity, Receipt receipt) {
-        Gathered own = gathered.computeIfAbsent(Shelf.of(shard, identity), _ -> new Gathered());
+        Gathered own = gathered.computeIfAbsent(ReceiptTable.of(shard, identity), _ -> new Gathered());
         own.receipts.put(idOf(identity), receipt);
         if (identity instanceof Identity.Attempt attempt) {
             own.expires = Math.max(own.expires, attempt.expires());
@@ -70,55 +70,55 @@ final class Receipts {
     }
 
     @Nullable
-    Receipt findGathered(Shelf shelf, ReceiptId id) {
+    Receipt findGathered(ReceiptTable shelf, ReceiptId id) {
         Gathered own = gathered.get(shelf);
         return own == null ? null : own.receipts.get(id);
     }
 
     /** Stores a bundle of idempotency keys that comes from another group. They last their whole time again. */
     void adopt(String shard, byte[] bundle) {
-        inherit(shard, Bundle.withTime(bundle, runningMicros));
+        inherit(shard, ReceiptBatch.withTime(bundle, runningMicros));
     }
 
     void inherit(String shard, byte[] bundle) {
-        store(new Shelf(shard, true), bundle);
+        store(new ReceiptTable(shard, true), bundle);
     }
 
     void replace(byte[] key, byte[] bundle) {
         disown(key);
         state.put(key, bundle);
-        keyBytes += Bundle.heapBytes(key, bundle);
+        keyBytes += ReceiptBatch.heapBytes(key, bundle);
     }
 
     void disown(byte[] key) {
         byte[] bundle = state.get(key);
         if (bundle != null) {
             state.delete(key);
-            keyBytes -= Bundle.heapBytes(key, bundle);
+            keyBytes -= ReceiptBatch.heapBytes(key, bundle);
         }
     }
 
     void storeGathered() {
-        gathered.forEach((shelf, own) ->
-                store(shelf, Bundle.of(own.receipts, shelf.keyed(), shelf.keyed() ? runningMicros : own.expires)));
+        gathered.forEach((shelf, own) -> store(
+                shelf, ReceiptBatch.of(own.receipts, shelf.keyed(), shelf.keyed() ? runningMicros : own.expires)));
     }
 
     /** Forgets what has expired, if a sweep has fallen due since the last block. */
     void sweep(long lastRunningMicros, long attemptsBefore, long keyLifeMicros) {
         long period = Math.clamp(keyLifeMicros / 4, 1, SWEEP_MICROS);
         if (lastRunningMicros / period != runningMicros / period) {
-            Shelf.all(state)
+            ReceiptTable.all(state)
                     .forEach(shelf -> forget(shelf, shelf.keyed() ? runningMicros - keyLifeMicros : attemptsBefore));
         }
     }
 
-    private void store(Shelf shelf, byte[] bundle) {
+    private void store(ReceiptTable shelf, byte[] bundle) {
         byte[] key = shelf.key(height, bundles++);
         state.put(key, bundle);
-        keyBytes += shelf.keyed() ? Bundle.heapBytes(key, bundle) : 0;
+        keyBytes += shelf.keyed() ? ReceiptBatch.heapBytes(key, bundle) : 0;
     }
 
-    private void forget(Shelf shelf, long before) {
+    private void forget(ReceiptTable shelf, long before) {
         long from = 0;
         for (int page = 0; page < MOST_PAGES; page++) {
             List<Entry> rows = shelf.from(state, from, page == 0 ? 1 : PAGE_ROWS, PAGE_BYTES);
@@ -126,12 +126,12 @@ final class Receipts {
                 return;
             }
             for (Entry row : rows) {
-                if (Bundle.timeOf(row.value()) >= before) {
+                if (ReceiptBatch.timeOf(row.value()) >= before) {
                     return;
                 }
                 state.delete(row.key());
-                keyBytes -= shelf.keyed() ? Bundle.heapBytes(row.key(), row.value()) : 0;
-                from = Shelf.heightOf(row.key());
+                keyBytes -= shelf.keyed() ? ReceiptBatch.heapBytes(row.key(), row.value()) : 0;
+                from = ReceiptTable.heightOf(row.key());
             }
         }
     }

@@ -3,6 +3,7 @@ package dev.stillframe.core.updates.propose;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.lead.Job;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -17,8 +17,16 @@ import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.Receipt;
-import dev.stillframe.core.updates.block.Shelf;
+import dev.stillframe.core.updates.block.ReceiptTable;
 import dev.stillframe.core.updates.block.Task;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.Replies;
+import dev.stillframe.core.updates.lead.Rerouting;
+import dev.stillframe.core.updates.lead.StateQuota;
+import dev.stillframe.core.updates.lead.Ticket;
+import dev.stillframe.core.updates.lead.UpdateAttempt;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Parsed;
 import java.util.Objects;
@@ -27,14 +35,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's update, from its arrival at the leader until it is in a block or refused. */
 final class CallJob implements Job {
-    private final Leading leading;
+    private final LeaderContext leading;
     private final Node node;
     private final Admission admission;
     private final Ticket ticket;
     private final long arrivedAt;
     private final boolean mayHaveRun;
     private Request request;
-    private Trial trial;
+    private UpdateAttempt trial;
 
     /** That of its service when it last found its shard. */
     private long generation;
@@ -56,7 +64,7 @@ final class CallJob implements Job {
     /** Its refusal, unless it turns out to have a receipt. */
     private @Nullable Failure shed;
 
-    CallJob(Leading leading, Admission admission, Ticket ticket, Command.Call call) {
+    CallJob(LeaderContext leading, Admission admission, Ticket ticket, Command.Call call) {
         this.leading = leading;
         this.node = leading.node();
         this.admission = admission;
@@ -68,7 +76,7 @@ final class CallJob implements Job {
         long sealed =
                 Math.max(leading.ledger().certified().stamp(), leading.seals().of(node.group()));
         // The very next stamp may go to a correction of the time, and be too old for other groups to serve.
-        this.trial = new Trial(leading, ticket.forward().after(), ticket.deadlineAt(), sealed + 1);
+        this.trial = new UpdateAttempt(leading, ticket.forward().after(), ticket.deadlineAt(), sealed + 1);
     }
 
     @Override
@@ -117,7 +125,7 @@ final class CallJob implements Job {
     }
 
     @Override
-    public boolean attempt(Cut cut) {
+    public boolean attempt(BlockBuilder cut) {
         if (awaitsFirstTurn()) {
             startedAt = node.now();
             admission.noteStart();
@@ -133,7 +141,7 @@ final class CallJob implements Job {
     }
 
     /** Runs it only to start its reads. Whatever is wrong with it, or unusual, is left for its attempt to find. */
-    void startReads(Cut cut) {
+    void startReads(BlockBuilder cut) {
         Catalog catalog = cut.run().catalog();
         try {
             if (parsed != null && parsed.group() == node.group() && parsed.holdsFor(catalog)) {
@@ -144,7 +152,7 @@ final class CallJob implements Job {
         }
     }
 
-    private boolean advance(Cut cut) throws Refusal {
+    private boolean advance(BlockBuilder cut) throws Refusal {
         // The receipt comes first. Until it is known to be missing, a refusal could deny what an earlier copy did.
         String key = request.idempotencyKey();
         Receipt receipt = findReceipt(cut);
@@ -202,13 +210,13 @@ final class CallJob implements Job {
                 return true;
             }
         }
-        Trial.Ready ready = trial.attempt(cut, makerOf(call));
+        UpdateAttempt.Ready ready = trial.attempt(cut, makerOf(call));
 
         if (ready == null || cut.holdsMessagesOf(ready.execution())) {
             return false;
         }
         trial.requireKept(cut, ticket.forward().after());
-        Room.checkCall(leading, cut, ready);
+        StateQuota.checkCall(leading, cut, ready);
         if (key != null) {
             cut.keyRoom().checkAfterRun(request.service(), ready);
         }
@@ -225,14 +233,14 @@ final class CallJob implements Job {
         return true;
     }
 
-    private boolean isFromBeforeResharding(Cut cut) {
+    private boolean isFromBeforeResharding(BlockBuilder cut) {
         Shard first = cut.run().catalog().reshardedAs(request.service());
         return first != null
                 && cut.run().catalog().homes().generationOf(first.service().name()) != generation;
     }
 
     /** Finds its shard by its key, since the node that sent it may have known other shards. Returns false if it must wait. */
-    private boolean readdress(Cut cut) throws Refusal {
+    private boolean readdress(BlockBuilder cut) throws Refusal {
         Catalog catalog = cut.run().catalog();
         ServiceType service =
                 Objects.requireNonNull(catalog.reshardedAs(request.service())).service();
@@ -250,18 +258,18 @@ final class CallJob implements Job {
         }
         generation = catalog.homes().generationOf(service.name());
         // What an earlier try read lay in other tables.
-        trial = new Trial(leading, ticket.forward().after(), ticket.deadlineAt());
+        trial = new UpdateAttempt(leading, ticket.forward().after(), ticket.deadlineAt());
         return true;
     }
 
-    private @Nullable Receipt findReceipt(Cut cut) {
+    private @Nullable Receipt findReceipt(BlockBuilder cut) {
         String key = request.idempotencyKey();
         return cut.findReceipt(request.service(), key == null ? ticket.attempt() : new Identity.Key(key));
     }
 
     /** An attempt's receipt stays with the shard that ran it, which may have come and gone since its sender chose one. */
-    private @Nullable Receipt findAttemptInAnyShard(Cut cut) {
-        for (Shelf shelf : cut.shelves()) {
+    private @Nullable Receipt findAttemptInAnyShard(BlockBuilder cut) {
+        for (ReceiptTable shelf : cut.shelves()) {
             Receipt found = shelf.keyed() ? null : cut.findReceipt(shelf.shard(), ticket.attempt());
             if (found != null) {
                 return found;
@@ -274,7 +282,7 @@ final class CallJob implements Job {
         return Task.makerOf(new Subject(request.service(), request.method(), call.argument()), request.caller());
     }
 
-    private boolean replay(Cut cut, Receipt receipt) throws Refusal {
+    private boolean replay(BlockBuilder cut, Receipt receipt) throws Refusal {
         if (!leading.backlog().mayRepeat(receipt.result().size())) {
             if (ticket.deadlineAt() <= node.now()) {
                 throw new Refusal(
@@ -313,7 +321,7 @@ final class CallJob implements Job {
     }
 
     /** The call as this block's code understands it, or null if it must wait. */
-    private @Nullable Parsed parse(Cut cut) throws Refusal {
+    private @Nullable Parsed parse(BlockBuilder cut) throws Refusal {
         Catalog catalog = cut.run().catalog();
         if (parsed == null || !parsed.holdsFor(catalog)) {
             Subject subject = Parsed.subjectOf(request);
@@ -331,7 +339,7 @@ final class CallJob implements Job {
         return mayHaveRun && !neverRan ? Long.MAX_VALUE : leading.backlog().mostDecodedBytes();
     }
 
-    private Parsed parseWithinRoom(Cut cut, Request call) throws Refusal {
+    private Parsed parseWithinRoom(BlockBuilder cut, Request call) throws Refusal {
         long mostBytes = mostDecodedBytes();
         Catalog catalog = cut.run().catalog();
         return cut.guarded(Parsed.subjectOf(call), () -> leading.rerouting().parse(mostBytes, call, catalog));

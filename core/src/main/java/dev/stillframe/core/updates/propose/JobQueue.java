@@ -1,5 +1,7 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -7,7 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** A leader's jobs of one kind, oldest first. It belongs to whoever the {@link Turnstile} says. */
+/** A leader's jobs of one kind, oldest first. It belongs to whoever the {@link WorkerHandoff} says. */
 final class JobQueue {
     private final Consumer<Job> ended;
     private final ArrayDeque<Job> unattempted = new ArrayDeque<>();
@@ -41,12 +43,12 @@ final class JobQueue {
     }
 
     /** Offers a cut to the jobs until it is full. After a stall, this goes on with the job that stalled. */
-    void attempt(Cut cut) {
+    void attempt(BlockBuilder cut) {
         attempt(cut, job -> !skipsStalled || !job.isStalled());
     }
 
     /** The other jobs wait. */
-    void attempt(Cut cut, Predicate<Job> which) {
+    void attempt(BlockBuilder cut, Predicate<Job> which) {
         while (!unattempted.isEmpty() && !cut.isFull()) {
             metStalled |= unattempted.element().isStalled();
             boolean done =
@@ -66,7 +68,7 @@ final class JobQueue {
     }
 
     /** Ends a cut's attempts, and returns for how many jobs it had no room, apart from those that are stalled. */
-    int settle(Cut cut) {
+    int settle(BlockBuilder cut) {
         int leftOver = countUnstalled(unattempted);
         if (hasUnattempted() && !skipsStalled) {
             movedOn.addAll(take(waiting, Job::isStalled));

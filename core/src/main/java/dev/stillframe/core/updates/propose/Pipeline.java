@@ -9,6 +9,8 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.LeaderContext;
 import dev.stillframe.core.updates.reproduce.Finding;
 import dev.stillframe.core.updates.reproduce.Panel;
 import java.util.ArrayDeque;
@@ -26,12 +28,12 @@ final class Pipeline {
     private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
     private static final long MOST_BYTES = 8 << 20;
 
-    private final Leading leading;
+    private final LeaderContext leading;
     private final Node node;
     private final Raft raft;
     private final Panel panel;
     private final Proposer.Events events;
-    private final ArrayDeque<Cut> cuts = new ArrayDeque<>();
+    private final ArrayDeque<BlockBuilder> cuts = new ArrayDeque<>();
 
     /** The oldest cut has been reproduced, and waits for the log. */
     private boolean reproduced;
@@ -42,7 +44,7 @@ final class Pipeline {
     private long bytes;
     private Object branch = new Object();
 
-    Pipeline(Leading leading, Raft raft, Proposer.Events events) {
+    Pipeline(LeaderContext leading, Raft raft, Proposer.Events events) {
         this.leading = leading;
         this.node = leading.node();
         this.raft = raft;
@@ -52,7 +54,7 @@ final class Pipeline {
 
     /** What the next cut follows. */
     AppliedBlock tip() {
-        for (Cut cut : cuts.reversed()) {
+        for (BlockBuilder cut : cuts.reversed()) {
             if (cut.product() != null) {
                 return cut.product().finished().applied();
             }
@@ -78,10 +80,10 @@ final class Pipeline {
     }
 
     /** Takes a cut that has run. One that made no block still has replies, which rest on the state before it. */
-    void add(Cut cut, boolean crowded) {
+    void add(BlockBuilder cut, boolean crowded) {
         cuts.add(cut);
         bytes += cut.heldBytes();
-        Cut.Product product = cut.product();
+        BlockBuilder.Product product = cut.product();
         if (product != null && product.proposal() != null && !spoilt) {
             panel.ask(product.proposal(), crowded);
         }
@@ -101,11 +103,11 @@ final class Pipeline {
     }
 
     /** The cuts that must be done again, newest first. Call it only while no cut is running. */
-    List<Cut> takeSpoilt() {
+    List<BlockBuilder> takeSpoilt() {
         if (!spoilt) {
             return List.of();
         }
-        List<Cut> taken = List.copyOf(cuts.reversed());
+        List<BlockBuilder> taken = List.copyOf(cuts.reversed());
         cuts.clear();
         panel.clear();
         branch = new Object();
@@ -116,8 +118,8 @@ final class Pipeline {
         return taken;
     }
 
-    private boolean log(Cut cut) {
-        Cut.Product product = cut.product();
+    private boolean log(BlockBuilder cut) {
+        BlockBuilder.Product product = cut.product();
         if (product == null) {
             return true;
         }
@@ -136,7 +138,7 @@ final class Pipeline {
         return true;
     }
 
-    private boolean isReproduced(Cut cut) {
+    private boolean isReproduced(BlockBuilder cut) {
         switch (reproduced ? null : panel.decide()) {
             case null -> {}
             case Panel.Reproduced _ -> reproduced = true;
@@ -152,7 +154,7 @@ final class Pipeline {
         return reproduced;
     }
 
-    private void blame(Cut cut, Panel.Unsettled unsettled) {
+    private void blame(BlockBuilder cut, Panel.Unsettled unsettled) {
         List<Item.Update> updates = cut.run().commands().updates();
         if (unsettled.update() >= updates.size()) {
             LOG.warn(

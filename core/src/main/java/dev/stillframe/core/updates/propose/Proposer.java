@@ -7,8 +7,8 @@ import dev.stillframe.core.across.message.TimerSorting;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.move.Steps;
+import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.across.rejoin.Rejoiner;
-import dev.stillframe.core.across.rejoin.Setback;
 import dev.stillframe.core.across.reshard.Resharder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
@@ -37,6 +37,28 @@ import dev.stillframe.core.updates.block.BlockRun;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.KeyInheritance;
 import dev.stillframe.core.updates.block.ReceiptIndex;
+import dev.stillframe.core.updates.deploy.DeployJob;
+import dev.stillframe.core.updates.deploy.DropJob;
+import dev.stillframe.core.updates.deploy.RenewalJob;
+import dev.stillframe.core.updates.deploy.Rereads;
+import dev.stillframe.core.updates.deploy.ReserveJob;
+import dev.stillframe.core.updates.deploy.TurnWait;
+import dev.stillframe.core.updates.lead.Backlog;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.BlockTime;
+import dev.stillframe.core.updates.lead.Fences;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.RecentWrites;
+import dev.stillframe.core.updates.lead.RepairPace;
+import dev.stillframe.core.updates.lead.Replies;
+import dev.stillframe.core.updates.lead.RequestJob;
+import dev.stillframe.core.updates.lead.Rerouting;
+import dev.stillframe.core.updates.lead.StepJob;
+import dev.stillframe.core.updates.lead.Ticket;
+import dev.stillframe.core.updates.lead.WorkerHandoff;
+import dev.stillframe.core.updates.mail.Mail;
+import dev.stillframe.core.updates.mail.TimerJob;
 import dev.stillframe.core.updates.reproduce.Finding;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Forward;
@@ -73,11 +95,11 @@ public final class Proposer {
     private final Node node;
     private final Ledger ledger;
     private final Raft raft;
-    private final Leading leading;
+    private final LeaderContext leading;
     private final Rereads rereads;
     private final Hold hold;
     private final ServiceJobs worker;
-    private final Turnstile turnstile = new Turnstile();
+    private final WorkerHandoff turnstile = new WorkerHandoff();
     private final Pipeline pipeline;
     private final Horizon horizon;
     private final Crowding crowding;
@@ -134,7 +156,7 @@ public final class Proposer {
         this.hold = seals.hold();
         Rides rides = new Rides(node, horizon);
         this.rereads = new Rereads(node);
-        this.leading = new Leading(
+        this.leading = new LeaderContext(
                 node,
                 raft.term(),
                 ledger,
@@ -351,12 +373,12 @@ public final class Proposer {
             mail.turn();
             leading.repairs().turn();
         }
-        for (Cut spoilt : pipeline.takeSpoilt()) {
+        for (BlockBuilder spoilt : pipeline.takeSpoilt()) {
             spoilt.discarded();
             news = true;
         }
         AppliedBlock tip = pipeline.tip();
-        if (rejoiner.isApart() && Setback.isUnnoticed(tip.state(), raft.term(), node.topology())) {
+        if (rejoiner.isApart() && HistoryLoss.isUnnoticed(tip.state(), raft.term(), node.topology())) {
             if (canPropose()) {
                 notice(tip);
             }
@@ -384,9 +406,10 @@ public final class Proposer {
 
     /** This block has the next stamp of all, so that no frame from after the loss shows the state without its mark. */
     private void notice(AppliedBlock tip) {
-        Cut cut = new Cut(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
+        BlockBuilder cut = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
         long now = node.clock().now();
-        Setback.notice(cut.writes(), raft.term(), Setback.hasGoneOn(ledger, raft.term()) ? now : tip.stamp(), now);
+        HistoryLoss.notice(
+                cut.writes(), raft.term(), HistoryLoss.hasGoneOn(ledger, raft.term()) ? now : tip.stamp(), now);
         cut.want();
         cut.finish();
         conclude(cut, Map.of());
@@ -395,7 +418,7 @@ public final class Proposer {
 
     /** This one has it too, so that no frame from after a leap of the stamps is read with the skew from before. */
     private void correctTime(AppliedBlock tip) {
-        Cut cut = new Cut(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
+        BlockBuilder cut = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
         cut.finish();
         pipeline.add(cut, horizon.isCrowded());
         pipeline.advance();
@@ -409,7 +432,7 @@ public final class Proposer {
             early.clear();
             return;
         }
-        Cut cut = new Cut(leading, tip, pipeline.branch(), tip.stamp() + 1, catalog);
+        BlockBuilder cut = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, catalog);
         Runnable work = () -> {
             while (!early.isEmpty() && !cut.isFull()) {
                 early.remove().startReads(cut);
@@ -508,7 +531,8 @@ public final class Proposer {
     private void offer(AppliedBlock tip, long tick, boolean sealDue) {
         Catalog catalog = leading.catalogs().of(tip.state());
         Catalog loadable = catalog != null ? catalog : leading.catalogs().withoutUnloadable(tip.state());
-        Cut cut = new Cut(leading, tip, pipeline.branch(), tick, Objects.requireNonNullElse(loadable, Catalog.EMPTY));
+        BlockBuilder cut = new BlockBuilder(
+                leading, tip, pipeline.branch(), tick, Objects.requireNonNullElse(loadable, Catalog.EMPTY));
         offeredTick = tick;
         news = false;
 
@@ -544,19 +568,19 @@ public final class Proposer {
     }
 
     /** {@code work} must be able to go on from wherever it stalls. The call to blame is then refused. */
-    private void runOnWorker(Cut cut, Runnable work, Runnable then) {
+    private void runOnWorker(BlockBuilder cut, Runnable work, Runnable then) {
         turnstile.lend();
         boolean behind = leftOver;
-        worker.submit(new ServiceJobs.Job<Cut>() {
+        worker.submit(new ServiceJobs.Job<BlockBuilder>() {
             @Override
-            public Cut run(Guard guard) {
+            public BlockBuilder run(Guard guard) {
                 cut.runUnder(guard, behind);
                 work.run();
                 return cut;
             }
 
             @Override
-            public void done(Cut ran) {
+            public void done(BlockBuilder ran) {
                 if (!abdicated) {
                     then.run();
                     turnstile.takeBack();
@@ -585,7 +609,7 @@ public final class Proposer {
         return taken;
     }
 
-    private static void finish(Cut cut, Map<Channel, Long> prunes) {
+    private static void finish(BlockBuilder cut, Map<Channel, Long> prunes) {
         prunes.forEach((channel, upTo) -> {
             if (channel.mayPrune(cut.run().state(), upTo)) {
                 cut.add(new Item.Prune(channel, upTo));
@@ -594,7 +618,7 @@ public final class Proposer {
         cut.finish();
     }
 
-    private void conclude(Cut cut, Map<Channel, Long> pruned) {
+    private void conclude(BlockBuilder cut, Map<Channel, Long> pruned) {
         chores.settle(cut);
         int attempted = updates.attempted();
         leftOver = updates.hasUnattempted();

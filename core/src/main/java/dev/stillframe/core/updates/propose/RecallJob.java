@@ -7,7 +7,11 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.updates.block.Fingerprint;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.block.Receipt;
-import dev.stillframe.core.updates.block.Shelf;
+import dev.stillframe.core.updates.block.ReceiptTable;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.Rerouting;
+import dev.stillframe.core.updates.lead.Ticket;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +32,14 @@ record RecallJob(Ticket ticket, Request request, @Nullable String layout) implem
     }
 
     @Override
-    public boolean attempt(Cut cut) {
+    public boolean attempt(BlockBuilder cut) {
         if (layout != null && !layout.equals(Rerouting.layoutOf(cut.run().catalog(), request.service()))) {
             cut.refuse(ticket, new Failure(Code.UNAVAILABLE, "the groups differ on " + request.service()));
             return true;
         }
         var key = new Identity.Key(Objects.requireNonNullElse(request.idempotencyKey(), ""));
         boolean alike = false;
-        for (Shelf shelf : cut.shelves()) {
+        for (ReceiptTable shelf : cut.shelves()) {
             Receipt receipt = shelf.keyed() ? find(cut, shelf.shard(), key) : null;
             if (receipt != null && receipt.fingerprint().wasTypedAs(request)) {
                 cut.replay(ticket, receipt);
@@ -61,7 +65,7 @@ record RecallJob(Ticket ticket, Request request, @Nullable String layout) implem
      * A call with a shard key may have its receipt in any shard of its service. Any other's is in the one that it names, and
      * a service's own name means the first while that is the only one.
      */
-    private @Nullable Receipt find(Cut cut, String shard, Identity.Key key) {
+    private @Nullable Receipt find(BlockBuilder cut, String shard, Identity.Key key) {
         if (shard.equals(request.service()) || shard.equals(request.service() + "-0")) {
             return cut.findReceipt(shard, key);
         }

@@ -1,5 +1,2 @@
-/**
- * How a leader fills blocks. It runs each update on the very state that its block will be applied to, so a try that is
- * refused, conflicts or still waits for its reads never enters the log.
- */
+/** How a leader fills blocks: it admits clients' updates, offers each block to its jobs, and passes the blocks on to the log. */
 package dev.stillframe.core.updates.propose;

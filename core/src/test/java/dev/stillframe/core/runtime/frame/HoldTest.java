@@ -80,13 +80,14 @@ class HoldTest {
 
         release(11_900);
 
-        Word word = hold.draft(2);
-        assertThat(word.exceptions()).containsExactly(new Word.Lag(2, 11_000_000, 11_900_000));
+        OrderReport word = hold.draft(2);
+        assertThat(word.exceptions()).containsExactly(new OrderReport.Lag(2, 11_000_000, 11_900_000));
         assertThat(word.heardOf(1)).isEqualTo(12_000_000);
         assertThat(word.doubtOf(1)).isEqualTo(10_000_000);
         Encoder out = new Encoder();
         word.write(out, 13_000_000);
-        assertThat(Word.read(new Decoder(out.toBytes()), 13_000_000, Word.NONE)).isEqualTo(word);
+        assertThat(OrderReport.read(new Decoder(out.toBytes()), 13_000_000, OrderReport.NONE))
+                .isEqualTo(word);
     }
 
     @Test
@@ -96,7 +97,7 @@ class HoldTest {
 
         hold.releaseUnheld(11_005_000);
 
-        assertThat(hold.draft(1).exceptions()).containsExactly(new Word.Lag(2, 11_000_000, 11_005_000));
+        assertThat(hold.draft(1).exceptions()).containsExactly(new OrderReport.Lag(2, 11_000_000, 11_005_000));
     }
 
     @Test

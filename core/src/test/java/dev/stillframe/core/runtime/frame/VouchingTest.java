@@ -52,7 +52,7 @@ class VouchingTest {
 
     @Test
     void aGroupThatHasLongNotHeardAnotherIsNot() {
-        assertOnlyOneGroupStands(word(1_000, 2, 1_000, 0, new Word.Lag(1, 100 * MS, 0)));
+        assertOnlyOneGroupStands(word(1_000, 2, 1_000, 0, new OrderReport.Lag(1, 100 * MS, 0)));
     }
 
     @Test
@@ -98,20 +98,20 @@ class VouchingTest {
 
     /** For a stable frame that has the words of g0 and g1. */
     private static boolean vouchesAmong(Heights live, Heights touched) {
-        Word[] words = {word(1_000, 2, 1_000, 0), word(1_000, 2, 1_000, 0)};
+        OrderReport[] words = {word(1_000, 2, 1_000, 0), word(1_000, 2, 1_000, 0)};
         Bound[] dates = {Bound.NONE, Bound.NONE};
         long frame = 1_000 * MS;
         return new View(frame, words, words, frame, frame, live, 0, dates, dates, Bound.NONE, 0, 0, 0)
                 .vouchesFor(frame, words, 0, touched);
     }
 
-    private void assertOnlyOneGroupStands(Word ofG0) {
+    private void assertOnlyOneGroupStands(OrderReport ofG0) {
         assertThat(begin(ofG0).judge(groups(0))).isEqualTo(Verdict.STAND);
         assertThat(begin().judge(groups(0, 1))).isEqualTo(Verdict.WAIT);
     }
 
     /** Both groups are dated by an anchor of just now, and g1 has no doubt. */
-    private Choice begin(Word ofG0) {
+    private Choice begin(OrderReport ofG0) {
         host.pass(10_000);
         horizon.table.add(0, ofG0);
         horizon.table.add(1, word(1_000, 2, 1_000, 0));
@@ -131,8 +131,8 @@ class VouchingTest {
         horizon.anchor(sealed * MS, host.monotonicMicros());
     }
 
-    private static Word word(long sealed, int groups, long heard, long doubt, Word.Lag... lags) {
-        return new Word(sealed * MS, 1, groups, heard * MS, doubt * MS, List.of(lags));
+    private static OrderReport word(long sealed, int groups, long heard, long doubt, OrderReport.Lag... lags) {
+        return new OrderReport(sealed * MS, 1, groups, heard * MS, doubt * MS, List.of(lags));
     }
 
     private static Heights groups(int... numbers) {

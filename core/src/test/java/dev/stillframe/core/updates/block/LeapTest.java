@@ -81,7 +81,7 @@ class LeapTest {
     private boolean hasReceipt(Identity.Attempt attempt) {
         return index.find(
                         new ReceiptIndex.View(tip.state(), tip.height(), tip.height(), this),
-                        Shelf.of("shop", attempt),
+                        ReceiptTable.of("shop", attempt),
                         ReceiptId.of(attempt),
                         _ -> true)
                 != null;

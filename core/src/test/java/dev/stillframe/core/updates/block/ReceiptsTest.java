@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReceiptsTest {
     private static final long SECOND = 1_000_000;
     private static final long LIFE = 10 * SECOND;
-    private static final Shelf SHELF = new Shelf("auth", true);
+    private static final ReceiptTable SHELF = new ReceiptTable("auth", true);
 
     private final ReceiptIndex index = new ReceiptIndex();
     private Snapshot state = Snapshot.EMPTY;

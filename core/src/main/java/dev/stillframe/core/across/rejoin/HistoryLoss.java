@@ -1,0 +1,96 @@
+package dev.stillframe.core.across.rejoin;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.LostTime;
+import dev.stillframe.core.group.consensus.Raft;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.List;
+
+/**
+ * A group's row about its last election that may have lost entries. Such an election leaps to a new era of terms, so every
+ * later leader can tell that there was one, even if its winner wrote nothing.
+ *
+ * @param noticedAt on the cluster clock. The replicas that were lost have said nothing since
+ */
+public record HistoryLoss(long era, long noticedAt) {
+    /** Whether a group must keep to itself at a certified block. */
+    public static boolean keepsApart(AppliedBlock block, Topology topology) {
+        long term = block.header().term();
+        return eraOf(term) > 0
+                && (isUnnoticed(block.state(), term, topology)
+                        || Deployment.of(block.state().get(Deployment.key())).apart());
+    }
+
+    public static boolean isUnnoticed(Rows state, long term, Topology topology) {
+        return topology.version() >= Version.THIRD && eraOf(term) != of(state).era();
+    }
+
+    /**
+     * Whether the group has gone on since its election, as under cluster version 2. It has then lost nothing after its last block.
+     * Blocks that only open a term, each stamped just after the last, do not count.
+     */
+    public static boolean hasGoneOn(Ledger ledger, long term) {
+        AppliedBlock later = ledger.tip();
+        while (eraOf(later.header().term()) == eraOf(term)) {
+            AppliedBlock earlier = ledger.atHeight(later.height() - 1);
+            if (earlier == null || later.stamp() > earlier.stamp() + 1) {
+                return earlier != null;
+            }
+            later = earlier;
+        }
+        return false;
+    }
+
+    /** {@code keptUntil} is the stamp up to which the group has kept all that it showed. */
+    public static void notice(WritableRows state, long term, long keptUntil, long now) {
+        state.put(key(), new Encoder().varint(eraOf(term)).i64(now).toBytes());
+        Deployment before = Deployment.of(state.get(Deployment.key()));
+        List<LostTime> lost = LostTime.union(before.lost(), List.of(new LostTime(keptUntil, now)));
+        state.put(Deployment.key(), before.apart(true).lost(lost).toBytes());
+    }
+
+    /** For a group whose lost entries held another group's rows. Any earlier frame may have shown those. */
+    static void noticeLostArrival(WritableRows state) {
+        var _ = LostTime.add(state, List.of(new LostTime(0, of(state).noticedAt())));
+    }
+
+    /** For a state that begins a new group, whose terms start from 0. */
+    public static void forget(WritableRows state) {
+        state.delete(key());
+        Deployment before = Deployment.of(state.get(Deployment.key()));
+        if (!before.lost().isEmpty()) {
+            state.put(Deployment.key(), before.lost(List.of()).toBytes());
+        }
+    }
+
+    static void end(WritableRows state) {
+        state.put(
+                Deployment.key(),
+                Deployment.of(state.get(Deployment.key())).apart(false).toBytes());
+    }
+
+    static HistoryLoss of(Rows state) {
+        byte[] row = state.get(key());
+        if (row == null) {
+            return new HistoryLoss(0, 0);
+        }
+        Decoder in = new Decoder(row);
+        return new HistoryLoss(in.varint(), in.i64());
+    }
+
+    private static long eraOf(long term) {
+        return term / Raft.TERMS_IN_ERA;
+    }
+
+    private static byte[] key() {
+        return StateKeys.Space.SETBACK.key().toBytes();
+    }
+}

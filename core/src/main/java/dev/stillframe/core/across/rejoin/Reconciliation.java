@@ -1,0 +1,352 @@
+package dev.stillframe.core.across.rejoin;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.MergedQueues;
+import dev.stillframe.core.across.move.Gathering;
+import dev.stillframe.core.across.move.LostMoves;
+import dev.stillframe.core.across.move.Steps;
+import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
+import dev.stillframe.core.across.reshard.LostReshardings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Condemned;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Tally;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** One block's work to make a group's state agree with the other groups' {@link Ties}. Only this group's state changes. */
+final class Reconciliation {
+    /** It cannot go on with the answers that it has. The message says what it waits for. */
+    static final class Obstacle extends Exception {
+        private static final long serialVersionUID = 1;
+
+        Obstacle(String message) {
+            super(message, null, false, false);
+        }
+    }
+
+    private static final String GATHERING = "the shards of a lost merge are being brought together";
+
+    private final Node node;
+    private final Steps.Edit edit;
+    private final Catalog catalog;
+    private final Ties own;
+    private final Collection<Ties> others;
+
+    Reconciliation(Node node, Steps.Edit edit, Catalog catalog, long ids, Collection<Ties> others) {
+        this.node = node;
+        this.edit = edit;
+        this.catalog = catalog;
+        this.own = Ties.of(0, node.group(), edit.state(), ids);
+        this.others = others;
+    }
+
+    /** Does the first thing that is left to do. The last of them ends the group's time apart. */
+    void advance(LostReshardings reshardings, Gathering gathering) throws Obstacle {
+        if (LostMoves.clear(edit, node, gathering, this::isClaimedElsewhere)) {
+            return;
+        }
+        if (gathering.isUnderWay(edit.state())) {
+            throw new Obstacle(GATHERING);
+        }
+        requireSameReleases();
+        if (beginResharding(reshardings, gathering) || placeShards() || placeRemoved()) {
+            return;
+        }
+        raiseCounts();
+        if (!catalog.placements().isEmpty()) {
+            long ids = all().mapToLong(Ties::ids).max().orElseThrow();
+            edit.raiseIds(Tally.leapOfIds(ids, node.host().random()));
+        }
+        HistoryLoss.end(edit.state());
+    }
+
+    private boolean isClaimedElsewhere(String name) {
+        return catalog.shards().stream()
+                .anyMatch(
+                        shard -> shard.name().equals(name) && ownershipOf(shard).isClaimedElsewhere());
+    }
+
+    private Ownership ownershipOf(Shard shard) {
+        return new Ownership(shard.name(), shard.firstGroup(), own, others, node.topology());
+    }
+
+    /** Groups differ after a deployment that stopped halfway too, so it is enough to run what one other does. */
+    private void requireSameReleases() throws Obstacle {
+        List<Ties> whole = others.stream().filter(ties -> !ties.isApart()).toList();
+        if (!others.isEmpty()
+                && (whole.isEmpty() ? others : whole)
+                        .stream()
+                                .noneMatch(ties -> ties.deployment()
+                                        .releases()
+                                        .equals(own.deployment().releases()))) {
+            throw new Obstacle("it has lost a deployment: `stillframe deploy` each application's present jar again");
+        }
+    }
+
+    /** Groups that are apart repeat the same steps, oldest first, and none before the others have come as far. */
+    private boolean beginResharding(LostReshardings reshardings, Gathering gathering) throws Obstacle {
+        Map.Entry<String, Homes.Count> lost = others.stream()
+                .flatMap(ties -> ties.homes().resharded().entrySet().stream())
+                .filter(count -> count.getValue().generation() > own.homes().generationOf(count.getKey()))
+                .min(Comparator.comparingLong(count -> count.getValue().generation()))
+                .orElse(null);
+        for (Ties ties : others) {
+            if (ties.isApart() && lacksAResharding(ties, own) && !lacksAResharding(own, ties)) {
+                throw new Obstacle("it waits for " + Topology.groupName(ties.group()) + " to repeat a resharding");
+            }
+        }
+        if (lost == null) {
+            return false;
+        }
+        List<Shard> shards = catalog.service(lost.getKey());
+        int next = shards == null
+                ? 0
+                : LostReshardings.nextStep(shards.size(), lost.getValue().shards());
+        if (shards != null && next < shards.size() && gather(shards, next, gathering)) {
+            return true;
+        }
+        String obstacle = reshardings.begin(edit.state(), catalog, lost.getKey(), lost.getValue());
+        if (obstacle != null) {
+            throw new Obstacle(obstacle);
+        }
+        if (shards != null
+                && next < shards.size()
+                && shards.stream().anyMatch(shard -> shard.group() != node.group())) {
+            HistoryLoss.noticeLostArrival(edit.state());
+        }
+        return true;
+    }
+
+    private static boolean lacksAResharding(Ties ties, Ties other) {
+        return other.homes().resharded().entrySet().stream()
+                .anyMatch(count -> count.getValue().generation() > ties.homes().generationOf(count.getKey()));
+    }
+
+    /**
+     * Groups that have lost the same merge each hold a part of its rows. Merged alone, the parts would pass for copies of one
+     * shard, so the lowest of those groups first gets them all. Returns false once this group has nothing left to do for that.
+     */
+    private boolean gather(List<Shard> shards, int heirs, Gathering gathering) throws Obstacle {
+        List<Ties> peers = others.stream()
+                .filter(ties -> ties.isApart()
+                        && ties.homes().resharded().equals(own.homes().resharded()))
+                .toList();
+        if (adoptUnfinishedDrop(peers)) {
+            return true;
+        }
+        Function<Shard, Ownership> amongPeers =
+                shard -> new Ownership(shard.name(), shard.firstGroup(), own, peers, node.topology());
+        Map<Integer, Integer> targets = new HashMap<>();
+        for (Shard shard : shards) {
+            Homes.Home copy = amongPeers.apply(shard).latestCopy();
+            if (copy != null && copy.group() != node.group() && shard.group() == node.group()) {
+                LostMoves.evict(edit.state(), shard, copy);
+                edit.place(own.homes().with(shard.name(), copy));
+                return true;
+            }
+            if (copy != null) {
+                targets.merge(shard.index() % heirs, copy.group(), Math::min);
+            }
+        }
+        boolean awaited = false;
+        for (Shard shard : shards) {
+            int target = targets.getOrDefault(shard.index() % heirs, Topology.NO_GROUP);
+            if (shard.group() == node.group() && target != node.group()) {
+                if (peers.stream()
+                        .anyMatch(ties ->
+                                ties.group() == target && !ties.halfDropped().containsAll(own.halfDropped()))) {
+                    throw new Obstacle("it waits for " + Topology.groupName(target) + " to hear of an unfinished drop");
+                }
+                try {
+                    gathering.begin(edit.state(), catalog, shard.name(), target);
+                } catch (Refusal e) {
+                    throw new Obstacle(
+                            "it cannot repeat a merge: " + e.failure().message());
+                }
+                return true;
+            }
+            awaited |= target == node.group() && amongPeers.apply(shard).isClaimedElsewhere();
+        }
+        if (awaited) {
+            throw new Obstacle(GATHERING);
+        }
+        return false;
+    }
+
+    /** No service can be dropped while a group is apart, so the mark must reach whichever group gets the timers. */
+    private boolean adoptUnfinishedDrop(List<Ties> peers) {
+        for (Ties ties : peers) {
+            for (Leftovers.Service service : ties.removed()) {
+                if (ties.halfDropped().contains(service.name())
+                        && !own.halfDropped().contains(service.name())
+                        && catalog.service(service.name()) == null) {
+                    Leftovers.of(edit.state()).knowing(List.of(service)).store(edit.state());
+                    Condemned.add(edit.state(), service.name());
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean placeShards() throws Obstacle {
+        SortedMap<String, Homes.Home> homes = new TreeMap<>(own.homes().moved());
+        String unsettled = null;
+        for (Shard shard : catalog.shards()) {
+            var ownership = ownershipOf(shard);
+            Homes.Home home = ownership.servingHome();
+            if (home == null) {
+                unsettled = shard.name();
+            } else if (!ownership.isSettledAs(home)) {
+                homes.put(shard.name(), home);
+                if (shard.group() == node.group() && home.group() != node.group()) {
+                    LostMoves.evict(edit.state(), shard, home);
+                }
+                noticeIfLost(ownership, home);
+            }
+        }
+        if (!homes.equals(own.homes().moved())) {
+            edit.place(new Homes(homes, own.homes().resharded()));
+            return true;
+        }
+        if (unsettled != null) {
+            throw unsettled(unsettled);
+        }
+        return false;
+    }
+
+    private void noticeIfLost(Ownership ownership, Homes.Home home) {
+        if (!ownership.isHeld() && home.group() == node.group()) {
+            HistoryLoss.noticeLostArrival(edit.state());
+        }
+    }
+
+    /** The shards of a removed service keep their homes and rows for its return. */
+    private boolean placeRemoved() throws Obstacle {
+        Map<String, Integer> firstGroups = homesOfRemoved();
+        String unsettled = null;
+        for (Leftovers.Service service : removed().toList()) {
+            Homes.Count count = own.homes().resharded().get(service.name());
+            if (catalog.service(service.name()) != null
+                    || (count != null && count.shards() != service.shards().size())) {
+                continue;
+            }
+            Homes homes = own.homes();
+            List<String> left = new ArrayList<>();
+            boolean keepsSome = false;
+            for (String shard : service.shards()) {
+                var ownership = new Ownership(
+                        shard, Objects.requireNonNull(firstGroups.get(shard)), own, others, node.topology());
+                Homes.Home home = ownership.home();
+                if (home == null) {
+                    unsettled = shard;
+                } else if (!ownership.isSettledAs(home)) {
+                    homes = homes.with(shard, home);
+                    noticeIfLost(ownership, home);
+                }
+                if (ownership.isHeld() && home != null && home.group() != node.group()) {
+                    left.add(shard);
+                } else {
+                    keepsSome |= ownership.isHeld();
+                }
+            }
+            if (!homes.equals(own.homes())) {
+                evictRemoved(service.name(), left, keepsSome, homes);
+                edit.place(homes);
+                return true;
+            }
+        }
+        if (unsettled != null) {
+            throw unsettled(unsettled);
+        }
+        return false;
+    }
+
+    /** Only a service's code can tell which of its tables here are which shard's. */
+    private void evictRemoved(String service, List<String> shards, boolean keepsSome, Homes homes) throws Obstacle {
+        if (shards.isEmpty()) {
+            return;
+        }
+        Leftovers leftovers = Leftovers.of(edit.state());
+        List<Leftovers.Table> tables = leftovers.tables().stream()
+                .filter(table -> table.service().equals(service))
+                .toList();
+        if (keepsSome && !tables.isEmpty()) {
+            throw new Obstacle("it has lost a move of " + shards.getFirst()
+                    + ": `stillframe deploy` a version that has " + service);
+        }
+        List<Long> prefixes = tables.stream().map(Leftovers.Table::prefix).toList();
+        for (String shard : shards) {
+            LostMoves.evict(
+                    edit.state(),
+                    shard,
+                    prefixes,
+                    Objects.requireNonNull(homes.moved().get(shard)));
+        }
+        for (Leftovers.Table table : tables) {
+            leftovers = leftovers.without(table);
+        }
+        leftovers.store(edit.state());
+    }
+
+    private static Obstacle unsettled(String shard) {
+        return new Obstacle("it waits for the other groups to agree on where " + shard + " lies");
+    }
+
+    /** A sender numbers its next message after all that were handled, and a receiver waits for none that is gone. */
+    private void raiseCounts() {
+        Map<Channel, Long> pruned = new LinkedHashMap<>();
+        all().forEach(ties -> ties.pruned().forEach((channel, last) -> pruned.merge(channel, last, Math::max)));
+        Map<Channel, Long> handled = new LinkedHashMap<>(pruned);
+        all().forEach(ties -> ties.received().forEach((channel, last) -> handled.merge(channel, last, Math::max)));
+        Map<String, Integer> removed = homesOfRemoved();
+        handled.forEach((channel, last) -> raise(true, channel, last, removed));
+        pruned.forEach((channel, last) -> raise(false, channel, last, removed));
+    }
+
+    private void raise(boolean sends, Channel channel, long last, Map<String, Integer> removed) {
+        String shard = sends ? channel.from() : channel.to();
+        String keeper =
+                MergedQueues.heirOf(own.homes(), name -> catalog.isShard(name) || removed.containsKey(name), shard);
+        if (catalog.groupOf(keeper, removed.getOrDefault(keeper, Topology.NO_GROUP)) == node.group()) {
+            MergedQueues.raise(edit.state(), sends, channel, keeper.equals(shard) ? null : keeper, last);
+        }
+    }
+
+    /** Where the shards of removed services were first placed. Their messages are still counted. */
+    private Map<String, Integer> homesOfRemoved() {
+        Map<String, Integer> homes = new HashMap<>();
+        removed().forEach(service -> {
+            for (int index = 0; index < service.shards().size(); index++) {
+                homes.put(
+                        service.shards().get(index),
+                        (service.firstGroup() + index) % node.topology().foundingGroups());
+            }
+        });
+        return homes;
+    }
+
+    private Stream<Leftovers.Service> removed() {
+        return all().flatMap(ties -> ties.removed().stream()).distinct();
+    }
+
+    private Stream<Ties> all() {
+        return Stream.concat(Stream.of(own), others.stream());
+    }
+}

@@ -1,0 +1,103 @@
+package dev.stillframe.core.updates.block;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.Snapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * One shard's receipts of one kind. They lie in {@link ReceiptBatch}s, whose keys go on with the height that stored them, so that the
+ * oldest come first.
+ *
+ * @param keyed whether they are of idempotency keys, or else of attempts
+ */
+public record ReceiptTable(String shard, boolean keyed) {
+    private static final int LEAF_ROWS = 16;
+
+    static ReceiptTable of(String shard, Identity identity) {
+        return new ReceiptTable(shard, identity instanceof Identity.Key);
+    }
+
+    public static List<ReceiptTable> all(Rows state) {
+        List<ReceiptTable> shelves = new ArrayList<>();
+        for (boolean keyed : new boolean[] {true, false}) {
+            StateKeys.firstNames(state, spaceOf(keyed)).forEach(shard -> shelves.add(new ReceiptTable(shard, keyed)));
+        }
+        return shelves;
+    }
+
+    /** About the part of a state's bytes that each shard's idempotency keys take. */
+    public static Map<String, Long> keyBytesOf(Snapshot state) {
+        Map<String, Long> bytes = new HashMap<>();
+        for (StateKeys.Space space : List.of(StateKeys.Space.KEYED_BUNDLES, StateKeys.Space.KEYED_RECEIPTS)) {
+            for (String shard : StateKeys.firstNames(state, space)) {
+                bytes.merge(shard, bytesUnder(state, space.key().string(shard).toBytes()), Long::sum);
+            }
+        }
+        return bytes;
+    }
+
+    /** The rows at each end are counted, since an estimate would include a share of their neighbours, which may be huge. */
+    private static long bytesUnder(Snapshot state, byte[] prefix) {
+        byte[] end = StateKeys.after(prefix);
+        List<Entry> first = state.scan(prefix, end, LEAF_ROWS, Long.MAX_VALUE, false);
+        byte[] middle = Range.of(first.getLast().key()).to();
+        List<Entry> last = state.scan(middle, end, LEAF_ROWS, Long.MAX_VALUE, true);
+        long between = last.size() < LEAF_ROWS
+                ? 0
+                : state.estimateBytes(middle, last.getLast().key());
+        return Range.bytesOf(first) + between + Range.bytesOf(last);
+    }
+
+    /** What the keys of its rows start with. */
+    public byte[] prefix() {
+        return spaceOf(keyed).key().string(shard).toBytes();
+    }
+
+    /** What to {@linkplain Item.Adopt adopt} for a group's row of idempotency keys, which may be of format 1. */
+    public static byte[] bundleOf(Entry row, int group) {
+        Decoder key = new Decoder(row.key());
+        if (key.u8() == 0 && key.u8() == StateKeys.Space.KEYED_BUNDLES.ordinal()) {
+            return row.value();
+        }
+        key.string();
+        SequencedMap<ReceiptId, Receipt> one = new LinkedHashMap<>();
+        one.put(ReceiptId.of(new Identity.Key(key.string())), OldReceipts.read(row.value(), group));
+        return ReceiptBatch.of(one, true, 0);
+    }
+
+    /** Its first rows from a height on, and about {@code maxBytes} of them. */
+    public List<Entry> from(Rows state, long height, int limit, long maxBytes) {
+        return state.scan(start(height).toBytes(), StateKeys.after(prefix()), limit, maxBytes, false);
+    }
+
+    List<Entry> at(Rows state, long height) {
+        return StateKeys.under(state, start(height).toBytes(), Integer.MAX_VALUE);
+    }
+
+    /** {@code number} tells apart the bundles of one height. */
+    byte[] key(long height, int number) {
+        return start(height).i32(number).toBytes();
+    }
+
+    static long heightOf(byte[] key) {
+        return new Decoder(key, key.length - Integer.BYTES - Long.BYTES, Long.BYTES).i64();
+    }
+
+    private Encoder start(long height) {
+        return spaceOf(keyed).key().string(shard).i64(height);
+    }
+
+    private static StateKeys.Space spaceOf(boolean keyed) {
+        return keyed ? StateKeys.Space.KEYED_BUNDLES : StateKeys.Space.ATTEMPT_BUNDLES;
+    }
+}

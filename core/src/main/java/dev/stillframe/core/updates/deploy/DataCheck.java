@@ -1,0 +1,85 @@
+package dev.stillframe.core.updates.deploy;
+
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Candidates;
+import dev.stillframe.core.group.catalog.Candidates.Candidate;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.LeaderContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes sure that a release can read all that its group will hold when it is activated. First its {@linkplain Fences
+ * fence} goes up, and then it {@linkplain Reread reads} what was there before. If the fence has lapsed by the activation,
+ * both are done again. Only a leader minds a fence, so one can stand under cluster version 2, though 0.2.0 ignores it.
+ */
+final class DataCheck {
+    /** A fence outlives its deployer by this much, which is enough for both rounds. */
+    private static final long FENCE_MICROS = 65_000_000;
+
+    private static final long RENEWAL_MICROS = 5_000_000;
+
+    /** How long the messages that were under way before the fence get to arrive. */
+    private static final long DRAIN_MICROS = 3_000_000;
+
+    private final LeaderContext leading;
+    private final Rereads rereads;
+    private final boolean activating;
+
+    DataCheck(LeaderContext leading, Rereads rereads, boolean activating) {
+        this.leading = leading;
+        this.rereads = rereads;
+        this.activating = activating;
+    }
+
+    /** Null until it is known. */
+    @Nullable
+    List<String> obstacles(BlockBuilder cut, Placement next) {
+        Release release = next.release();
+        Placement deployed = cut.run().catalog().placementOf(release.application());
+        if (Reread.isNeeded(deployed, next)) {
+            return behindFence(cut, deployed, next);
+        }
+        if (!activating && cut.run().regime().version() >= Version.THIRD) {
+            Candidates.put(cut.writes(), Candidate.unfenced(release));
+        }
+        return List.of();
+    }
+
+    private @Nullable List<String> behindFence(BlockBuilder cut, @Nullable Placement deployed, Placement next) {
+        Release release = next.release();
+        long epoch = cut.run().regime().epoch();
+        Candidate known = Candidates.find(cut.run().state(), release);
+        if (known == null || !known.isFencedAt(cut.stamp()) || known.epoch() != epoch) {
+            raise(cut, release, cut.stamp(), false);
+            return null;
+        }
+        if (known.untilStamp() < cut.stamp() + FENCE_MICROS - RENEWAL_MICROS) {
+            raise(cut, release, known.fromStamp(), known.checked());
+        }
+        if (known.checked()) {
+            return List.of();
+        }
+        Rows logged = leading.ledger().tip().state();
+        Reread.Verdict verdict = leading.ledger().tip().stamp() < known.fromStamp()
+                ? null
+                : rereads.verdict(
+                        logged, deployed, next, known.fromStamp(), cut.run().regime());
+        if (verdict == null || (verdict.mayPass() && cut.stamp() < known.fromStamp() + DRAIN_MICROS)) {
+            return null;
+        }
+        if (verdict.obstacles().isEmpty()) {
+            raise(cut, release, known.fromStamp(), true);
+        }
+        return verdict.obstacles();
+    }
+
+    private static void raise(BlockBuilder cut, Release release, long fromStamp, boolean checked) {
+        long epoch = cut.run().regime().epoch();
+        Candidates.put(cut.writes(), new Candidate(release, fromStamp, cut.stamp() + FENCE_MICROS, epoch, checked));
+        cut.want();
+    }
+}

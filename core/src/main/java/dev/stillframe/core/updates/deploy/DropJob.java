@@ -1,0 +1,112 @@
+package dev.stillframe.core.updates.deploy;
+
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Condemned;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Reservation;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.Ticket;
+import dev.stillframe.core.updates.mail.DroppedMail;
+import org.jspecify.annotations.Nullable;
+
+/** One group's part in dropping a removed table or service. It deletes a few rows in each block, so updates go on. */
+public final class DropJob implements Job {
+    private static final int ROWS_PER_BLOCK = 1000;
+    private static final Failure LAPSED = new Failure(Code.UNAVAILABLE, "the group has stopped waiting for this drop");
+
+    private final LeaderContext leading;
+    private final Ticket ticket;
+    private final String name;
+    private boolean begun;
+    private @Nullable DroppedMail mail;
+
+    public DropJob(LeaderContext leading, Ticket ticket, String name) {
+        this.leading = leading;
+        this.ticket = ticket;
+        this.name = name;
+    }
+
+    /** Marks what is to be dropped. No group deletes anything until all have, so that no part of it can return. */
+    public static Answer condemn(BlockBuilder cut, String name, Leftovers elsewhere) throws Refusal {
+        if (!isReserved(cut, name)) {
+            throw new Refusal(LAPSED);
+        }
+        Leftovers marked = Leftovers.of(cut.run().state()).knowing(elsewhere.services());
+        // A service that counts as dropped loses its messages at once, so that waits for the next round.
+        cut.add(new Item.Leave(new Leftovers(marked.drop(name).tables(), marked.services())));
+        elsewhere.services().forEach(service -> Condemned.add(cut.writes(), service.name()));
+        return new Answer(new byte[0]);
+    }
+
+    /** A deployment may have brought the name back since the first round. */
+    private static boolean isReserved(BlockBuilder cut, String name) {
+        return Reservation.heldBy(cut.run().state(), Reservation.holderOfDrop(name)) != null;
+    }
+
+    @Override
+    public boolean attempt(BlockBuilder cut) {
+        Rows state = cut.run().state();
+        if (!begun) {
+            if (cut.run().regime().version() < Version.THIRD) {
+                // A node of 0.2.0 asks in one round, and the groups that its like lead have begun.
+                if (!Leftovers.of(state).has(name) && !leading.replies().mayHaveRun(ticket)) {
+                    cut.refuse(ticket, Leftovers.noneNamed(name));
+                    return true;
+                }
+            } else if (!isReserved(cut, name)) {
+                cut.refuse(ticket, LAPSED);
+                return true;
+            }
+            cut.add(new Item.Leave(Leftovers.of(state).drop(name)));
+            begun = true;
+            cut.whenDiscarded(() -> begun = false);
+        }
+        cut.want();
+        Leftovers leftovers = Leftovers.of(state);
+        Leftovers.Table table = leftovers.tablesNamed(name).stream()
+                .filter(Leftovers.Table::dropped)
+                .findFirst()
+                .orElse(null);
+        if (table == null) {
+            return dropMail(cut, leftovers);
+        }
+        cut.add(new Item.Purge(table.prefix(), ROWS_PER_BLOCK));
+        if (!table.hasRows(state)) {
+            cut.add(new Item.Leave(leftovers.without(table)));
+        }
+        return false;
+    }
+
+    private boolean dropMail(BlockBuilder cut, Leftovers leftovers) {
+        Leftovers.Service service = leftovers.services().stream()
+                .filter(removed -> removed.name().equals(name) && removed.dropped())
+                .findAny()
+                .orElse(null);
+        if (service != null) {
+            // One can have begun only if the reservation has lapsed.
+            if (!Rearrangements.of(cut.run().state()).isEmpty()) {
+                cut.refuse(ticket, LAPSED);
+                return true;
+            }
+            mail = mail != null ? mail : new DroppedMail(leading, service);
+            if (!mail.advance(cut)) {
+                boolean late = ticket.deadlineAt() <= leading.node().now();
+                if (late) {
+                    cut.refuse(ticket, new Failure(Code.UNAVAILABLE, "messages to " + name + " still wait"));
+                }
+                return late;
+            }
+        }
+        Condemned.remove(cut.writes(), name);
+        cut.reply(ticket, new Answer(new byte[0]));
+        return true;
+    }
+}

@@ -1,0 +1,26 @@
+package dev.stillframe.core.updates.deploy;
+
+import dev.stillframe.core.group.catalog.Reservation;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.Ticket;
+
+/** Prolongs a reservation once a quarter of its lease has passed. It answers only then, which paces the node that asks. */
+public record RenewalJob(Ticket ticket, String holder) implements Job {
+    @Override
+    public boolean attempt(BlockBuilder cut) {
+        Reservation held = Reservation.heldBy(cut.run().state(), holder);
+        if (held == null) {
+            cut.refuse(ticket, new Failure(Code.NOT_FOUND, "the reservation has ended"));
+        } else if (held.untilStamp() - cut.stamp() > Reservation.LEASE_MICROS / 4 * 3) {
+            return false;
+        } else {
+            held.renewedAt(cut.stamp()).store(cut.writes());
+            cut.reply(ticket, new Answer(new byte[0]));
+        }
+        return true;
+    }
+}

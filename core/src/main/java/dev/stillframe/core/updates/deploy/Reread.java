@@ -1,0 +1,158 @@
+package dev.stillframe.core.updates.deploy;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.FailedMessages;
+import dev.stillframe.core.across.message.Letter;
+import dev.stillframe.core.across.message.Timer;
+import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Regime;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.updates.lead.StoredDataCheck;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a group's rows and messages with a release that is to be deployed. They may have been written by any version,
+ * and a constructor may refuse anything, so only the data can tell. One thread at a time uses this.
+ */
+final class Reread {
+    private static final int PAGE_ROWS = 1000;
+    private static final int PAGE_BYTES = 1 << 20;
+
+    /** A turn's work, in steps of service code. A value counts for some more. */
+    private static final long SLICE_STEPS = 5_000_000;
+
+    private static final int VALUE_STEPS = 50;
+
+    /** @param mayPass whether all that stands in the way is messages in queues */
+    record Verdict(List<String> obstacles, boolean mayPass) {}
+
+    private final Rows state;
+    private final List<String> dropped;
+    private final StoredDataCheck lasting;
+    private final StoredDataCheck queued;
+
+    /** Each gives the tries of some stored values. */
+    private final Deque<Supplier<Stream<Runnable>>> sources = new ArrayDeque<>();
+
+    private Iterator<Runnable> current = Collections.emptyIterator();
+
+    Reread(Rows state, @Nullable Placement deployed, Placement next, Limits limits, Regime regime) {
+        Program running = deployed == null ? null : deployed.program();
+        this.state = state;
+        this.dropped = Leftovers.of(state).services().stream()
+                .filter(Leftovers.Service::dropped)
+                .map(Leftovers.Service::name)
+                .toList();
+        this.lasting = new StoredDataCheck(state, regime, deployed, next, limits);
+        this.queued = lasting.anew();
+        doubtfulTables(running, next)
+                .forEach(table ->
+                        next.shardsOf(table.service()).forEach(shard -> sources.add(() -> rows(shard, table))));
+        if (next.program().mayRefuseMessagesOf(running)) {
+            addQueues();
+            addTimersAndFailures();
+        }
+    }
+
+    /** Whether one release could fail to read anything that another reads. */
+    static boolean isNeeded(@Nullable Placement deployed, Placement next) {
+        Program running = deployed == null ? null : deployed.program();
+        return (deployed == null || !deployed.release().equals(next.release()))
+                && (doubtfulTables(running, next).findAny().isPresent()
+                        || next.program().mayRefuseMessagesOf(running));
+    }
+
+    /** Reads some more, and returns whether all has been read. */
+    boolean advance() {
+        for (long until = steps() + SLICE_STEPS; steps() < until; until -= VALUE_STEPS) {
+            if (current.hasNext()) {
+                current.next().run();
+            } else if (sources.isEmpty()) {
+                return true;
+            } else {
+                current = sources.removeFirst().get().iterator();
+            }
+        }
+        return false;
+    }
+
+    Verdict verdict() {
+        List<String> all = Stream.concat(lasting.obstacles().stream(), queued.obstacles().stream())
+                .distinct()
+                .toList();
+        return new Verdict(all, !all.isEmpty() && lasting.obstacles().isEmpty());
+    }
+
+    private long steps() {
+        return lasting.steps() + queued.steps();
+    }
+
+    private static Stream<TableType> doubtfulTables(@Nullable Program running, Placement next) {
+        return next.program().services().stream()
+                .flatMap(service -> service.tables().stream())
+                .filter(table -> table.mayRefuseRowsOf(running));
+    }
+
+    private Stream<Runnable> rows(Shard shard, TableType table) {
+        byte[] first = new Encoder().i64(shard.prefixOf(table)).toBytes();
+        Function<byte[], List<Entry>> page =
+                from -> state.scan(from, StateKeys.after(first), PAGE_ROWS, PAGE_BYTES, false);
+        return Stream.iterate(page.apply(first), rows -> !rows.isEmpty(), rows -> page.apply(keyAfter(rows.getLast())))
+                .flatMap(List::stream)
+                .map(row -> () -> lasting.tryRow(shard, table, row));
+    }
+
+    private static byte[] keyAfter(Entry row) {
+        return Arrays.copyOf(row.key(), row.key().length + 1);
+    }
+
+    private void addQueues() {
+        for (Channel channel : Channel.all(state)) {
+            sources.add(() -> channel.waiting(state).map(letter -> () -> {
+                queued.requireNoneOf(dropped, channel.to());
+                if (letter.callback() != null) {
+                    queued.requireNoSenderOf(dropped, channel, state);
+                }
+                if (letter.wasTimer()) {
+                    queued.tryKept(channel, letter);
+                } else {
+                    queued.tryQueued(channel, letter);
+                }
+            }));
+        }
+    }
+
+    private void addTimersAndFailures() {
+        for (String shard : Timer.shards(state)) {
+            sources.add(() -> Timer.all(state, shard).map(timer -> () -> {
+                lasting.requireNoneOf(dropped, shard);
+                tryLasting(timer.channel(), timer.letter());
+            }));
+        }
+        sources.add(() -> FailedMessages.all(state)
+                .map(failed -> () ->
+                        tryLasting(failed.message().channel(), failed.message().letter())));
+    }
+
+    private void tryLasting(Channel channel, Letter letter) {
+        lasting.requireNoneOf(dropped, channel.to());
+        lasting.tryKept(channel, letter);
+    }
+}

@@ -1,0 +1,86 @@
+package dev.stillframe.core.updates.deploy;
+
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.ledger.Regime;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's {@link Reread}s, one for each application at most. They run on the bulk worker, a slice at a time. One may
+ * outlast its deployment's deadline, and then the next deployment of that jar takes its verdict, if its fence has stood since.
+ */
+public final class Rereads {
+    private static final class Progress {
+        final Release next;
+        final @Nullable Release deployed;
+
+        final long fencedAt;
+
+        Reread.@Nullable Verdict verdict;
+
+        Progress(Release next, @Nullable Release deployed, long fencedAt) {
+            this.fencedAt = fencedAt;
+            this.next = next;
+            this.deployed = deployed;
+        }
+    }
+
+    private final Node node;
+    private final Map<String, Progress> byApplication = new HashMap<>();
+
+    public Rereads(Node node) {
+        this.node = node;
+    }
+
+    /**
+     * Why a release cannot read what is stored, or null until that is known.
+     *
+     * @param snapshot rows that never change, for another thread to read
+     * @param fencedAt since when nothing unreadable has been added to them. A verdict from behind another fence is void
+     */
+    Reread.@Nullable Verdict verdict(
+            Rows snapshot, @Nullable Placement deployed, Placement next, long fencedAt, Regime regime) {
+        String application = next.release().application();
+        Release running = deployed == null ? null : deployed.release();
+        Progress progress = byApplication.get(application);
+        if (progress != null && progress.verdict == null) {
+            // Another jar's turn comes afterwards, so that two deployments cannot keep displacing each other.
+            return null;
+        }
+        if (progress != null
+                && progress.next.equals(next.release())
+                && Objects.equals(progress.deployed, running)
+                && progress.fencedAt == fencedAt) {
+            byApplication.remove(application);
+            return progress.verdict;
+        }
+        var started = new Progress(next.release(), running, fencedAt);
+        byApplication.put(application, started);
+        node.host()
+                .bulkWorker()
+                .submit(
+                        () -> new Reread(snapshot, deployed, next, node.limits(), regime),
+                        reread -> advance(reread, started));
+        return null;
+    }
+
+    boolean isReading(Release release) {
+        Progress progress = byApplication.get(release.application());
+        return progress != null && progress.verdict == null;
+    }
+
+    private void advance(Reread reread, Progress progress) {
+        node.host().bulkWorker().submit(reread::advance, ended -> {
+            if (ended) {
+                progress.verdict = reread.verdict();
+            } else {
+                advance(reread, progress);
+            }
+        });
+    }
+}

@@ -1,0 +1,37 @@
+package dev.stillframe.core.updates.deploy;
+
+import dev.stillframe.core.group.catalog.Holdings;
+import dev.stillframe.core.group.catalog.Reservation;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.Ticket;
+import java.util.List;
+
+/** The first round of a drop. It answers with a {@link Holdings}. */
+public record ReserveJob(Ticket ticket, String holder, TurnWait turn) implements Job {
+    @Override
+    public boolean attempt(BlockBuilder cut) {
+        try {
+            if (!turn.isOver(cut)) {
+                return false;
+            }
+            List<String> underWay = Rearrangements.of(cut.run().state());
+            if (!underWay.isEmpty()) {
+                throw new Refusal(Code.UNAVAILABLE, underWay.getFirst() + "; drop when that is done");
+            }
+            new Reservation(holder, cut.stamp() + Reservation.LEASE_MICROS, false, List.of()).store(cut.writes());
+            cut.reply(ticket, new Answer(Holdings.of(cut.run().state()).toBytes()));
+        } catch (Refusal e) {
+            cut.refuse(ticket, e.failure());
+        }
+        return true;
+    }
+
+    public static Answer end(BlockBuilder cut, String holder) {
+        Reservation.end(cut.writes(), holder);
+        return new Answer(new byte[0]);
+    }
+}

@@ -1,0 +1,149 @@
+package dev.stillframe.core.updates.deploy;
+
+import dev.stillframe.core.across.move.Retirement;
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Condemned;
+import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.group.catalog.LeftKeys;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.PastReleases;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.updates.block.BlockRun;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds every reason why one group must refuse a release. */
+final class Review {
+    private final Catalog catalog;
+    private final Rows state;
+    private final Placement next;
+    private final @Nullable Placement deployed;
+    private final Set<String> obstacles = new LinkedHashSet<>();
+
+    private Review(Catalog catalog, Rows state, Placement next) {
+        this.catalog = catalog;
+        this.state = state;
+        this.next = next;
+        this.deployed = catalog.placementOf(next.release().application());
+    }
+
+    /**
+     * Memory and removed tables are judged only before activation. The old code may have made more rows since, but by then
+     * other groups have gone ahead, and the rows are kept.
+     */
+    static List<String> obstacles(BlockRun run, Placement next, boolean activating, Settings settings) {
+        var review = new Review(run.catalog(), run.state(), next);
+        review.checkCode(run.regime().version() >= Version.THIRD);
+        review.checkLeftovers();
+        review.obstacles.addAll(ReturningServiceCheck.obstacles(run.state(), run.catalog(), next));
+        review.checkMoves(settings.group());
+        if (review.obstacles.isEmpty() && !activating) {
+            review.checkMemory(settings.heapBytes() / 3);
+            review.checkRows();
+        }
+        return List.copyOf(review.obstacles);
+    }
+
+    private void checkCode(boolean fenced) {
+        if (deployed != null && PastReleases.includes(state, next.release())) {
+            obstacles.addAll(
+                    next.program().obstaclesToReturn(jarOf(next), deployed.program(), jarOf(deployed), fenced));
+        } else if (deployed != null) {
+            obstacles.addAll(next.program().incompatibilities(deployed.program(), false, fenced));
+        }
+        for (Placement other : catalog.placements()) {
+            if (other != deployed) {
+                Set<String> taken = other.names().collect(Collectors.toSet());
+                next.names()
+                        .filter(taken::contains)
+                        .forEach(name -> obstacles.add("application "
+                                + other.release().application() + " already has a service named " + name));
+            }
+        }
+    }
+
+    private byte[] jarOf(Placement code) {
+        return Objects.requireNonNull(Jars.find(state, code.release()));
+    }
+
+    /** One application is bounded by its initializers' budget, and several by this. An upgrade of about the same size always passes. */
+    private void checkMemory(long mostBytes) {
+        long others = catalog.placements().stream()
+                .filter(other -> other != deployed)
+                .mapToLong(other -> other.program().bytes())
+                .sum();
+        long own = next.program().bytes();
+        if (others > 0
+                && others + own > mostBytes
+                && (deployed == null || own > 2 * deployed.program().bytes())) {
+            obstacles.add("its classes and constants may take " + (own >> 20) + " MiB beside the other applications' "
+                    + (others >> 20) + " MiB, and a node has room for " + (mostBytes >> 20)
+                    + " MiB; keep large data in a Table, or give the nodes more heap");
+        }
+    }
+
+    /** A move copies the tables that its shard had when it began, to a group that runs the same code. */
+    private void checkMoves(int group) {
+        Rearrangements.of(state).forEach(each -> obstacles.add(each + "; deploy when that is done"));
+        for (int leaving : Retirement.groupsLeaving(state, group)) {
+            if (next.shards().anyMatch(shard -> shard.group() == leaving)) {
+                obstacles.add("a new service would lie in " + Topology.groupName(leaving)
+                        + "; first finish `stillframe group remove " + Topology.groupName(leaving) + "`");
+            }
+        }
+    }
+
+    private void checkLeftovers() {
+        Leftovers leftovers = Leftovers.of(state);
+        obstacles.addAll(LeftKeys.obstacles(state, next, leftovers.tablesFoundBy(next)));
+        for (Leftovers.Table table : leftovers.tablesFoundBy(next)) {
+            if (table.dropped()) {
+                obstacles.add(table + ": is half deleted; first finish with `stillframe drop " + table + "`");
+            }
+        }
+        for (ServiceType service : next.program().services()) {
+            if (Condemned.has(state, service.name())) {
+                obstacles.add(service + ": was dropped, but not in every group; first finish with `stillframe drop "
+                        + service.name() + "`");
+            }
+            var placed = Leftovers.Service.of(next.shardsOf(service));
+            for (Leftovers.Service removed : leftovers.services()) {
+                boolean namesake = removed.name().equals(placed.name())
+                        || !Collections.disjoint(removed.shards(), placed.shards());
+                if (namesake
+                        && !(removed.shards().equals(placed.shards()) && removed.firstGroup() == placed.firstGroup())) {
+                    obstacles.add(service + ": would be " + placeOf(placed) + ", but the removed service "
+                            + removed.name() + " was " + placeOf(removed)
+                            + "; give it that place in @Application's list, or another name");
+                }
+            }
+        }
+    }
+
+    private static String placeOf(Leftovers.Service service) {
+        String group = Topology.groupName(service.firstGroup());
+        return service.shards().size() == 1 ? "in " + group : service.shards().size() + " shards from " + group + " on";
+    }
+
+    /** A rollback may leave rows behind, since it cannot wait for their deletion. */
+    private void checkRows() {
+        if (deployed == null
+                || !PastReleases.areKnown(state, next.release())
+                || PastReleases.includes(state, next.release())) {
+            return;
+        }
+        for (Leftovers.Table table : Leftovers.tablesLeft(deployed, next, state)) {
+            obstacles.add(table + ": was removed, but has rows; delete them first, or keep the table's field");
+        }
+    }
+}

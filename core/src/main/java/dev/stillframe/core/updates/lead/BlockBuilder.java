@@ -1,0 +1,420 @@
+package dev.stillframe.core.updates.lead;
+
+import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.across.reshard.Reshard;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.ledger.Regime;
+import dev.stillframe.core.group.run.Logged;
+import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.group.work.Guard;
+import dev.stillframe.core.group.work.Subject;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.call.Result;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.Block;
+import dev.stillframe.core.updates.block.BlockRun;
+import dev.stillframe.core.updates.block.Commands;
+import dev.stillframe.core.updates.block.Effect;
+import dev.stillframe.core.updates.block.Execution;
+import dev.stillframe.core.updates.block.Identity;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.ReadFrame;
+import dev.stillframe.core.updates.block.Receipt;
+import dev.stillframe.core.updates.block.ReceiptIndex;
+import dev.stillframe.core.updates.block.ReceiptTable;
+import dev.stillframe.core.updates.block.Transaction;
+import dev.stillframe.core.updates.reproduce.Proposal;
+import dev.stillframe.core.updates.submit.Settled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The block that a leader is filling, and all that is to follow from it. It is made on the replica's thread. */
+public final class BlockBuilder {
+    private static final int FULL_BYTES = 1 << 20;
+    private static final long FULL_STEPS = 4_000_000;
+    private static final long FULL_ADDED_BYTES = 1 << 20;
+    private static final int FULL_UPDATES = 2000;
+
+    /** Steps say little of a cold or starved JVM, and every group waits for this one's seals. */
+    private static final long FULL_MICROS = 15_000;
+
+    /**
+     * What the try of an update that keeps losing rests on. Younger updates that would spoil it wait.
+     *
+     * @param awaited the groups that its reads may be waiting for
+     * @param carried it comes from the cut before, so older updates see it too. It binds those that have begun to wait for
+     *     its frame. If they went between two tries of one frame, a hot key would get through only one try each time
+     */
+    record Claim(Premises premises, long frame, BitSet awaited, boolean carried) {}
+
+    /** A finished block. {@code proposal} is null if there is nothing to reproduce, or nobody to do it. */
+    public record Product(
+            BlockRun.Finished finished,
+            byte[] payload,
+            @Nullable Proposal proposal) {}
+
+    private final LeaderContext leading;
+    private final Node node;
+    private final BlockRun run;
+    private final long previousStamp;
+    private final BlockTime time;
+
+    private final ReceiptIndex.View receipts;
+    private final KeyRoom keyRoom;
+    private final long[] seals;
+    private final List<Claim> claims = new ArrayList<>();
+    private final List<Runnable> afterRun = new ArrayList<>();
+    private final List<Runnable> whenLogged = new ArrayList<>();
+    private final List<Runnable> whenDiscarded = new ArrayList<>();
+    private final Map<String, Boolean> paused = new HashMap<>();
+    private Guard guard = new Guard();
+    private long fullAt;
+    private long steps;
+
+    /** Of its updates' questions, answers and replies, which it keeps until it is logged. */
+    private long keptBytes;
+
+    private int updates;
+    private long wantedSeal;
+    private boolean wanted;
+    private boolean closed;
+    private boolean turnsWaived;
+    private boolean reshardKnown;
+    private @Nullable Reshard reshard;
+    private @Nullable List<ReceiptTable> shelves;
+    private @Nullable Product product;
+
+    /** {@code branch} is as in {@link ReceiptIndex.View}. */
+    public BlockBuilder(LeaderContext leading, AppliedBlock previous, Object branch, long stamp, Catalog catalog) {
+        this.leading = leading;
+        this.node = leading.node();
+        this.previousStamp = previous.stamp();
+
+        this.receipts = new ReceiptIndex.View(
+                previous.state(),
+                previous.height(),
+                leading.ledger().certified().height(),
+                branch);
+        this.seals = new long[node.topology().groupBound()];
+        Arrays.setAll(seals, leading.seals()::of);
+        this.fullAt = node.host().monotonicMicros() + FULL_MICROS;
+        // A stamp is rounded down to its tick, which each restart by the wall clock would otherwise lose.
+        long wallMicros = node.host().wallMicros() - (node.clock().now() - stamp);
+        var opening =
+                new Commands(Header.FORMAT, stamp, wallMicros, node.limits().micros(Limit.IDEMPOTENCY_MS), List.of());
+        this.run = new BlockRun(node.settings(), previous, leading.term(), opening, catalog);
+        this.keyRoom = new KeyRoom(node.settings(), run, previous.state());
+        int version = node.topology().version();
+        if (version >= Version.THIRD && version > run.regime().version()) {
+            add(new Item.Enter(new Regime(version, run.regime().epoch())));
+        }
+        this.time = BlockTime.correct(previous.stamp(), run, node);
+        if (run.hasLeapt()) {
+            add(new Item.Grace(longestAttemptMicros(node.limits())));
+        }
+    }
+
+    public BlockRun run() {
+        return run;
+    }
+
+    public KeyRoom keyRoom() {
+        return keyRoom;
+    }
+
+    /** The state so far, for changing the platform's own rows. */
+    public WritableRows writes() {
+        return run.state();
+    }
+
+    public long stamp() {
+        return run.stamp();
+    }
+
+    /** What {@code cx.now()} gives at this block's stamp, or at the one before. */
+    long timeAt(long frame) {
+        return time.at(frame);
+    }
+
+    /** Timers are due up to this time. */
+    public long timerMicros() {
+        return time.timerMicros();
+    }
+
+    long previousStamp() {
+        return previousStamp;
+    }
+
+    /** The newest stamp that a group was known to have sealed when this cut began. */
+    long sealOf(int group) {
+        return group < seals.length ? seals[group] : 0;
+    }
+
+    /** Begins, or goes on with, the part that runs on the service worker. A leader that is {@code behind} needs fuller blocks. */
+    public void runUnder(Guard given, boolean behind) {
+        guard = given;
+        fullAt = node.host().monotonicMicros() + (behind ? 2 : 1) * FULL_MICROS;
+    }
+
+    /** Runs service code. */
+    public <T> T guarded(Subject subject, Guard.Work<T> work) throws Refusal {
+        return guard.run(subject, run.catalog(), work);
+    }
+
+    /**
+     * Whether a call may run now.
+     *
+     * @throws Refusal if it is in quarantine
+     */
+    public boolean admits(Subject subject) throws Refusal {
+        return leading.quarantine().check(subject, run.catalog());
+    }
+
+    /** For a job that runs on the service worker. */
+    @Nullable
+    public Receipt findReceipt(String shard, Identity identity) {
+        return run.findReceipt(leading.receipts(), receipts, shard, identity);
+    }
+
+    /** The same, for one of those that merged shards had under one key. */
+    @Nullable
+    public Receipt findInherited(String shard, String key, Predicate<Receipt> wanted) {
+        return run.findInherited(leading.receipts(), receipts, shard, new Identity.Key(key), wanted);
+    }
+
+    /** Those that held receipts when this cut began. */
+    public List<ReceiptTable> shelves() {
+        if (shelves == null) {
+            shelves = ReceiptTable.all(receipts.state());
+        }
+        return shelves;
+    }
+
+    /** Counts memory that a job has taken in this cut, and for which room is sought only after it. */
+    void keep(long bytes) {
+        keptBytes += bytes;
+    }
+
+    /** Counts a run, whether or not it takes effect. */
+    void count(Execution execution) {
+        steps += execution.steps();
+    }
+
+    public boolean isFull() {
+        return closed
+                || node.host().monotonicMicros() >= fullAt
+                || updates >= FULL_UPDATES
+                || run.shownBytes() >= FULL_BYTES
+                || keptBytes >= FULL_BYTES
+                || steps >= FULL_STEPS
+                || run.addedBytes() >= FULL_ADDED_BYTES;
+    }
+
+    /** The resharding under way, if any. It is for updates, which come after all that can change it. */
+    @Nullable
+    public Reshard reshard() {
+        if (!reshardKnown) {
+            reshardKnown = true;
+            reshard = Reshard.of(run.state());
+        }
+        return reshard;
+    }
+
+    /** Whether a shard is paused for its move. Like {@link #reshard}, it is for updates. */
+    public boolean isPaused(String shard) {
+        return paused.computeIfAbsent(shard, _ -> Move.isPaused(run.state(), shard));
+    }
+
+    /** Whether an update must wait, since it sends to a service that is being resharded. */
+    public boolean holdsMessagesOf(Execution execution) {
+        Reshard held = reshard();
+        return held != null
+                && execution.transaction().postings().stream()
+                        .anyMatch(posting -> held.holds(posting.channel().to()));
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** Says that somebody waits for this block. */
+    public void want() {
+        wanted = true;
+    }
+
+    /** Says that somebody waits for every group to seal a frame. */
+    void wantSeal(long frame) {
+        wantedSeal = Math.max(wantedSeal, frame);
+    }
+
+    public boolean isWanted() {
+        return wanted || wantedSeal > previousStamp;
+    }
+
+    public void add(Item item) {
+        run.apply(item);
+        closed |= item instanceof Item.Activate || item instanceof Item.Place;
+    }
+
+    /** Adds an update, given its last run, or null if it failed without one. */
+    public Effect add(Item.Update item, @Nullable Execution execution) {
+        updates++;
+        want();
+        if (execution != null && item.inputs().failure() == null) {
+            ReadFrame reads = item.inputs().reads();
+            leading.recentWrites()
+                    .add(
+                            execution.transaction().writtenKeys(),
+                            stamp(),
+                            reads == null ? RecentWrites.NO_FRAME : reads.frame());
+            String timed = execution.transaction().timedShard();
+            if (timed != null) {
+                leading.recentWrites().addTime(timed, stamp(), item.inputs().time());
+            }
+        }
+        if (execution != null) {
+            show(execution.logged());
+        }
+        for (Result answer : item.inputs().answers()) {
+            keptBytes += answer.size();
+        }
+        Effect effect = run.commit(item, execution);
+        String shard = item.subject().shard();
+        whenLogged(() -> node.counters().updated(shard));
+        effect.sent().forEach(sent -> whenLogged(() -> leading.courier().posted(sent.channel(), sent.sequence())));
+        return effect;
+    }
+
+    /** Writes the lines of an update's last run. */
+    void show(Logged lines) {
+        if (!lines.lines().isEmpty()) {
+            whenLogged(() -> lines.writeTo(node.host().serviceLog()));
+        }
+    }
+
+    /** Replies once this block is in the log and every group has sealed it. */
+    public void reply(Ticket ticket, Response response) {
+        want();
+        whenLogged(() -> leading.replies().hold(ticket, stamp(), response, null));
+    }
+
+    /** Gives the reply that a receipt holds, once every group has sealed the block that it is of. */
+    public void replay(Ticket ticket, Receipt receipt) {
+        Response response = switch (receipt.result()) {
+            case Failure thrown -> thrown;
+            case Result.Value value -> new Answer(value.bytes());
+        };
+        var place = new Settled.Place(receipt.group(), receipt.height(), receipt.reads());
+        wantSeal(receipt.stamp());
+        keptBytes += receipt.result().size();
+        whenLogged(() -> leading.replies().hold(ticket, receipt.stamp(), response, place));
+    }
+
+    /** Replies with nothing once this block is certified, which shows that this node still led. */
+    public void passBarrier(Ticket ticket) {
+        want();
+        whenLogged(() -> leading.replies().passBarrier(ticket, stamp()));
+    }
+
+    public void refuse(Ticket ticket, Failure failure) {
+        whenLogged(() -> leading.replies().refuse(ticket, failure));
+    }
+
+    /** Does something on the replica's thread as soon as the jobs have been attempted. It may use the jobs. */
+    void afterRun(Runnable action) {
+        afterRun.add(action);
+    }
+
+    /** Does something on the replica's thread once all that this cut saw and did is in the log. It must not use the jobs. */
+    public void whenLogged(Runnable action) {
+        whenLogged.add(action);
+    }
+
+    /** Does something if this cut comes to nothing, in the reverse of the order given. It may use the jobs. */
+    public void whenDiscarded(Runnable action) {
+        whenDiscarded.add(action);
+    }
+
+    void claim(Claim claim) {
+        claims.add(claim);
+    }
+
+    /** An update has gone ahead of the claims on ids and the time. The others go with it, so that the next try has peace. */
+    void waiveTurns() {
+        turnsWaived = true;
+    }
+
+    boolean areTurnsWaived() {
+        return turnsWaived;
+    }
+
+    /** A claim that {@code binds} a transaction, which was tried at a frame and would spoil the try behind that claim. */
+    @Nullable
+    Claim claimAgainst(Transaction transaction, long frame, Predicate<Claim> binds) {
+        for (Claim claim : claims) {
+            if (claim.premises().areSpoiltBy(transaction, claim.frame() == frame) && binds.test(claim)) {
+                return claim;
+            }
+        }
+        return null;
+    }
+
+    /** Makes the block. A cut that nobody wants is left without one. */
+    public void finish() {
+        BlockRun.Finished finished = run.finish();
+        byte[] payload = finished.block().toPayload();
+        // The window then shares the log's copy.
+        Block block = Block.parse(payload);
+        boolean checked = !block.isEmpty() && node.topology().voting() > 1;
+        product = new Product(
+                new BlockRun.Finished(block, finished.outcome()),
+                payload,
+                checked ? Proposal.of(block.header(), run.commands(), run.checks()) : null);
+    }
+
+    @Nullable
+    public Product product() {
+        return product;
+    }
+
+    /** What it keeps until it is logged. Ask only once it has run. */
+    public long heldBytes() {
+        if (product == null) {
+            return keptBytes;
+        }
+        Proposal proposal = product.proposal();
+        return keptBytes + product.payload().length + (proposal == null ? 0 : proposal.commands().length);
+    }
+
+    public void ran() {
+        leading.seals().want(wanted ? stamp() : wantedSeal);
+        afterRun.forEach(Runnable::run);
+    }
+
+    public void logged() {
+        whenLogged.forEach(Runnable::run);
+    }
+
+    public void discarded() {
+        whenDiscarded.reversed().forEach(Runnable::run);
+    }
+
+    private static long longestAttemptMicros(Limits limits) {
+        return Math.max(limits.micros(Limit.UPDATE_DEADLINE_MS), limits.micros(Limit.MAX_DEADLINE_MS))
+                + Identity.Attempt.SLACK_MICROS;
+    }
+}

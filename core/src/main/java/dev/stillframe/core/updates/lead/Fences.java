@@ -1,0 +1,158 @@
+package dev.stillframe.core.updates.lead;
+
+import dev.stillframe.core.across.message.Letter;
+import dev.stillframe.core.across.message.Message;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.group.catalog.Candidates;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.work.Subject;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Result;
+import dev.stillframe.core.updates.block.Execution;
+import dev.stillframe.core.updates.block.Task;
+import dev.stillframe.core.updates.block.Transaction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps out of the block that is being cut whatever a release that is being deployed could not read. Only the leader judges that. */
+public final class Fences {
+    /** {@code code} is null until it is loaded. */
+    private record Fence(Release release, @Nullable Placement code) {}
+
+    private final List<Fence> fences = new ArrayList<>();
+    private final Map<Release, StoredDataCheck> readers = new HashMap<>();
+    private final Catalogs catalogs;
+    private final Limits limits;
+
+    public Fences(Catalogs catalogs, Limits limits) {
+        this.catalogs = catalogs;
+        this.limits = limits;
+    }
+
+    /** On the replica's thread, before each cut. A fence goes up with the block after the one that stores it. */
+    public void renew(Rows previous, long stamp) {
+        fences.clear();
+        readers.clear();
+        for (Candidates.Candidate candidate : Candidates.of(previous)) {
+            if (candidate.isFencedAt(stamp)) {
+                fences.add(new Fence(candidate.release(), catalogs.placement(candidate.release())));
+            }
+        }
+    }
+
+    /**
+     * Whether a run may go into the block, or else must wait for the code that judges it.
+     *
+     * @throws Refusal if it stores something unreadable
+     */
+    boolean admit(BlockBuilder cut, Task.Maker maker, Task task, Execution execution) throws Refusal {
+        Shard shard = task.invocation().shard();
+        return admit(cut, maker.subject(), shard, next -> tryEffects(next, shard, maker.message(), execution));
+    }
+
+    /**
+     * The same of a message's failure, which takes it out of a queue that its sender's group may have yet to check, and keeps
+     * it or its callback's context in this one.
+     */
+    public boolean admitFailure(BlockBuilder cut, Message message) throws Refusal {
+        Catalog catalog = cut.run().catalog();
+        if (fences.isEmpty() || !catalog.isShard(message.channel().to())) {
+            return true;
+        }
+        Subject subject = Task.makerOf(message).subject();
+        if (isInQuarantine(cut, subject)) {
+            return true;
+        }
+        return admit(cut, subject, catalog.shard(message.channel().to()), next -> {
+            if (message.letter().callback() == null || message.letter().wasTimer()) {
+                next.tryKept(message.channel(), message.letter());
+            } else {
+                next.tryLetter(message.channel(), message.letter());
+            }
+            return next.obstacles();
+        });
+    }
+
+    /** Such a message may have stalled in a constructor, which must not run again. */
+    private static boolean isInQuarantine(BlockBuilder cut, Subject subject) {
+        try {
+            return !cut.admits(subject);
+        } catch (Refusal _) {
+            return true;
+        }
+    }
+
+    private boolean admit(BlockBuilder cut, Subject subject, Shard shard, Function<StoredDataCheck, List<String>> trial)
+            throws Refusal {
+        for (Fence fence : fences) {
+            Release release = fence.release();
+            if (!release.application().equals(shard.placement().release().application())) {
+                continue;
+            }
+            Placement code = fence.code();
+            if (code == null) {
+                return false;
+            }
+            StoredDataCheck next = readers.computeIfAbsent(
+                            release,
+                            _ -> new StoredDataCheck(
+                                    cut.run().state(),
+                                    cut.run().regime(),
+                                    shard.placement(),
+                                    code.with(cut.run().catalog().homes()),
+                                    limits))
+                    .anew();
+            List<String> obstacles = cut.guarded(subject, () -> trial.apply(next));
+            if (!obstacles.isEmpty()) {
+                throw new Refusal(
+                        Code.UNAVAILABLE,
+                        "a version of " + release.application() + " is being deployed, and after this update it would"
+                                + " be refused: " + obstacles.getFirst());
+            }
+        }
+        return true;
+    }
+
+    private static List<String> tryEffects(
+            StoredDataCheck next, Shard shard, @Nullable Message handled, Execution execution) {
+        if (!(execution.result() instanceof Result.Value result)) {
+            return List.of();
+        }
+        Transaction transaction = execution.transaction();
+        Shard heir = next.shard(shard.name());
+        if (heir != null) {
+            for (byte[] key : transaction.writtenKeys()) {
+                tryRow(next, heir, key, transaction.peek(key));
+            }
+        }
+        transaction.postings().forEach(posting -> next.tryLetter(posting.channel(), posting.letter()));
+        transaction.timers().forEach(timer -> next.tryKept(timer.channel(), timer.letter()));
+        Letter answer =
+                handled == null ? null : handled.letter().answer(shard.service().name(), result);
+        if (handled != null && answer != null) {
+            next.tryLetter(handled.channel().reversed(), answer);
+        }
+        return next.obstacles();
+    }
+
+    private static void tryRow(StoredDataCheck next, Shard shard, byte[] key, byte @Nullable [] value) {
+        for (TableType table : shard.service().tables()) {
+            if (value != null && shard.prefixOf(table) == StateKeys.tableOf(key)) {
+                next.tryRow(shard, table, new Entry(key, value));
+            }
+        }
+    }
+}

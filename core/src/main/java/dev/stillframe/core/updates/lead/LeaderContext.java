@@ -1,0 +1,39 @@
+package dev.stillframe.core.updates.lead;
+
+import dev.stillframe.core.across.message.Acknowledgements;
+import dev.stillframe.core.across.message.Courier;
+import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.work.Quarantine;
+import dev.stillframe.core.reads.read.Inquiries;
+import dev.stillframe.core.runtime.frame.Frames;
+import dev.stillframe.core.runtime.frame.Hold;
+import dev.stillframe.core.runtime.frame.Seals;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.ReceiptIndex;
+import java.util.Set;
+
+/** What the parts of one term's leader share. {@code claimants} are the trials that claimed rows in the last cut. */
+public record LeaderContext(
+        Node node,
+        long term,
+        Ledger ledger,
+        Catalogs catalogs,
+        Inquiries inquiries,
+        ReceiptIndex receipts,
+        Quarantine quarantine,
+        WorkerHandoff turnstile,
+        Set<UpdateAttempt> claimants,
+        Seals seals,
+        Hold hold,
+        Frames frames,
+
+        Courier courier,
+        Acknowledgements acknowledgements,
+        RecentWrites recentWrites,
+
+        Backlog backlog,
+        RepairPace repairs,
+        Fences fences,
+        Rerouting rerouting,
+        Replies replies) {}

@@ -1,0 +1,164 @@
+package dev.stillframe.core.updates.lead;
+
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.RivalReleases;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.work.Subject;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.core.updates.submit.Parsed;
+import dev.stillframe.core.updates.submit.Recall;
+import dev.stillframe.core.updates.submit.Submissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the receipt of a keyed update that {@linkplain RivalReleases another release} would have sent to another shard. No code
+ * is compared: that release is run on the call, and if it is not loaded, every shard is asked. A group answers only if it runs
+ * the asker's release, so it cannot run the call afterwards either.
+ */
+public final class Rerouting {
+    private static final Failure NOT_FOUND = new Failure(Code.NOT_FOUND, "a deployment may have changed its shard");
+
+    /** {@code code} is null unless it is loaded. To load it could displace the release that is being deployed. */
+    private record Rival(
+            RivalReleases.Rival known, @Nullable Placement code) {}
+
+    /** The search for one call's receipt, under one release. */
+    public static final class Search {
+        private volatile @Nullable Response outcome;
+
+        public boolean isOver() {
+            return outcome != null;
+        }
+
+        /** The first reply, or why that is unknown. Null if there was none. */
+        @Nullable
+        public Response found() {
+            return NOT_FOUND.equals(outcome) ? null : outcome;
+        }
+    }
+
+    private final Node node;
+    private final Catalogs catalogs;
+    private final Submissions submissions;
+    private final List<Rival> rivals = new ArrayList<>();
+
+    public Rerouting(Node node, Catalogs catalogs, Submissions submissions) {
+        this.node = node;
+        this.catalogs = catalogs;
+        this.submissions = submissions;
+    }
+
+    /** On the replica's thread, before each cut. */
+    public void renew(Rows state, RivalReleases.Moment now) {
+        rivals.clear();
+        RivalReleases.at(state, now)
+                .forEach(rival -> rivals.add(new Rival(rival, catalogs.placementIfLoaded(rival.release()))));
+    }
+
+    /** Its sender has chosen the shard, perhaps by another release. If that is all that is wrong, the client must try again. */
+    public Parsed parse(long mostBytes, Request request, Catalog catalog) throws Refusal {
+        try {
+            return Parsed.within(mostBytes, request, catalog, node.limits(), node.group());
+        } catch (Refusal e) {
+            if (e.failure().code() != Code.BAD_REQUEST
+                    || !catalog.isShard(request.service())
+                    || rivalsOn(catalog.shard(request.service()), request).isEmpty()) {
+                throw e;
+            }
+            Parsed.within(
+                    mostBytes,
+                    request.to(catalog.serviceNameOf(request.service())),
+                    catalog,
+                    node.limits(),
+                    node.group());
+            throw new Refusal(Code.UNAVAILABLE, "a deployment has just changed the shard of this call");
+        }
+    }
+
+    /** Begins one for a call that has found its shard. It is over at once if all releases agree. Null if the call must wait. */
+    @Nullable
+    public Search search(BlockBuilder cut, Ticket ticket, Request request, long mostBytes) throws Refusal {
+        var search = new Search();
+        Shard shard = cut.run().catalog().shard(request.service());
+        Request byKey = request.to(shard.service().name());
+        SortedSet<Integer> groups = new TreeSet<>();
+        for (Rival rival : rivalsOn(shard, request)) {
+            Subject subject = Parsed.subjectOf(request);
+            if (!cut.admits(subject)) {
+                return null;
+            }
+            cut.guarded(subject, () -> otherShards(rival, byKey, shard, mostBytes))
+                    .forEach(other -> groups.add(other.group()));
+        }
+        if (groups.isEmpty()) {
+            search.outcome = NOT_FOUND;
+            return search;
+        }
+        var command = new Command.Recall(byKey, layoutOf(cut.run().catalog(), byKey.service()));
+        cut.afterRun(() -> new Recall(
+                        submissions,
+                        command,
+                        ticket.forward().after(),
+                        ticket.deadlineAt(),
+                        NOT_FOUND,
+                        response -> search.outcome = response)
+                .ask(List.copyOf(groups)));
+        return search;
+    }
+
+    /** Equal in two groups only if they run one release, and agree where a service's shards, and so its receipts, are. */
+    public static String layoutOf(Catalog catalog, String service) {
+        List<Shard> shards = catalog.service(service);
+        return shards == null
+                ? ""
+                : shards.getFirst().placement().release().version()
+                        + " " + catalog.homes().generationOf(service)
+                        + shards.stream().map(Shard::group).toList();
+    }
+
+    /** Those that may pick another shard for a call. */
+    private List<Rival> rivalsOn(Shard shard, Request request) {
+        ServiceMethod method =
+                rivals.isEmpty() || shard.count() == 1 ? null : shard.service().method(request.method());
+        if (method == null || !method.hasShardKey()) {
+            return List.of();
+        }
+        String application = shard.placement().release().application();
+        return rivals.stream()
+                .filter(rival -> rival.known().release().application().equals(application)
+                        && rival.known().mayDifferOn(method))
+                .toList();
+    }
+
+    private List<Shard> otherShards(Rival rival, Request byKey, Shard shard, long mostBytes) {
+        List<Shard> all = shard.placement().shardsOf(shard.service());
+        if (rival.code() == null) {
+            return all;
+        }
+        var then = new Catalog(List.of(rival.code()), shard.placement().homes());
+        try {
+            String picked = Parsed.within(mostBytes, byKey, then, node.limits(), node.group())
+                    .shard();
+            return all.stream()
+                    .filter(other -> other != shard && other.name().equals(picked))
+                    .toList();
+        } catch (Refusal e) {
+            // That release cannot have run what it does not take.
+            return e.failure().code() == Code.BAD_REQUEST || e.failure().code() == Code.NOT_FOUND ? List.of() : all;
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package dev.stillframe.core.updates.lead;
+
+import dev.stillframe.core.across.move.Steps;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.KeyInheritance;
+import dev.stillframe.core.updates.block.ReceiptTable;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
+
+/** One step of a move, in the first block that is stamped after what it follows from. */
+public record StepJob(long after, Consumer<Steps.Edit> step, Runnable logged) implements Job {
+    @Override
+    public boolean attempt(BlockBuilder cut) {
+        if (cut.stamp() <= after) {
+            return false;
+        }
+        step.accept(new CutEdit(cut));
+        cut.want();
+        cut.whenLogged(logged);
+        return true;
+    }
+
+    private record CutEdit(BlockBuilder cut) implements Steps.Edit {
+        @Override
+        public WritableRows state() {
+            return cut.writes();
+        }
+
+        @Override
+        public void place(Homes homes) {
+            cut.add(new Item.Place(homes));
+        }
+
+        @Override
+        public void raiseIds(long ids) {
+            cut.add(new Item.RaiseIds(ids));
+        }
+
+        @Override
+        public void adoptReceipts(String shard, Entry row, int group) {
+            cut.add(new Item.Adopt(shard, ReceiptTable.bundleOf(row, group)));
+        }
+
+        @Override
+        public void bequeathReceipts(Entry row, int group, List<String> heirs, LongFunction<String> ownerOf) {
+            KeyInheritance.bequeath(row, group, heirs, ownerOf).forEach(cut::add);
+        }
+
+        @Override
+        public void thinReceipts(Entry row, LongPredicate owned) {
+            KeyInheritance.thin(row, owned).ifPresent(cut::add);
+        }
+
+        @Override
+        public void disownReceipts(byte[] key) {
+            cut.add(new Item.Disown(key));
+        }
+    }
+}

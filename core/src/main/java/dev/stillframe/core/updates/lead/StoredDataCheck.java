@@ -1,0 +1,366 @@
+package dev.stillframe.core.updates.lead;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.Letter;
+import dev.stillframe.core.across.message.MergedQueues;
+import dev.stillframe.core.app.Allowance;
+import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.RowOwner;
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.app.TypeHistory;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.PastReleases;
+import dev.stillframe.core.group.catalog.PastTypes;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.catalog.TypeRecovery;
+import dev.stillframe.core.group.ledger.Regime;
+import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.group.run.Tables;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.call.Result;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tries rows and messages with a release that is to be deployed: it must read them, and take them for what their writers
+ * meant. What the deployed release cannot read either is no obstacle, since that would keep out its fix. One thread at a
+ * time uses this.
+ */
+public final class StoredDataCheck {
+    private static final int MOST_REASON_CHARS = 300;
+
+    private final @Nullable Program deployed;
+    private final Limits limits;
+    private final Homes homes;
+    private final Leftovers leftovers;
+
+    /** The services that an earlier release of Stillframe has removed, each with the step that would put it on record. */
+    private final Map<String, String> unrecorded;
+
+    private final boolean rollback;
+
+    /** Under cluster version 2, a message that cannot run holds up its queue instead. */
+    private final boolean keepsUnreadable;
+
+    private final Function<String, TypeHistory> historyOf;
+    private final Function<ServiceMethod, @Nullable String> missingStepOf;
+    private final Map<String, Shard> shards;
+    private final Map<String, String> obstacles = new LinkedHashMap<>();
+    private long steps;
+
+    public StoredDataCheck(Rows state, Regime regime, @Nullable Placement deployed, Placement next, Limits limits) {
+        Program running = deployed == null ? null : deployed.program();
+        String application = next.release().application();
+        Map<String, TypeHistory> histories = new HashMap<>();
+        this.homes = next.homes();
+        this.leftovers = Leftovers.of(state);
+        this.deployed = running;
+        this.shards = next.shards().collect(Collectors.toMap(Shard::name, shard -> shard));
+        this.limits = limits;
+        this.rollback = PastReleases.includes(state, next.release());
+        this.unrecorded = new HashMap<>();
+        for (Leftovers.Service removed : leftovers.services()) {
+            String step = removed.dropped() ? null : TypeRecovery.missingStep(state, next.release(), removed.name());
+            if (step != null) {
+                unrecorded.put(removed.name(), step);
+            }
+        }
+        this.keepsUnreadable = regime.version() >= Version.THIRD;
+        Map<ServiceMethod, Optional<String>> missingSteps = new HashMap<>();
+        this.missingStepOf = method -> missingSteps
+                .computeIfAbsent(
+                        method, _ -> Optional.ofNullable(TypeRecovery.missingStep(state, next.release(), method)))
+                .orElse(null);
+        this.historyOf =
+                service -> histories.computeIfAbsent(service, _ -> PastTypes.of(state, application, service, running));
+    }
+
+    private StoredDataCheck(StoredDataCheck other) {
+        this.homes = other.homes;
+        this.leftovers = other.leftovers;
+        this.unrecorded = other.unrecorded;
+        this.deployed = other.deployed;
+        this.shards = other.shards;
+        this.limits = other.limits;
+        this.rollback = other.rollback;
+        this.keepsUnreadable = other.keepsUnreadable;
+        this.historyOf = other.historyOf;
+        this.missingStepOf = other.missingStepOf;
+    }
+
+    /** One for the same releases, which has tried nothing. */
+    public StoredDataCheck anew() {
+        return new StoredDataCheck(this);
+    }
+
+    /** The first reason for each table and each method. */
+    public List<String> obstacles() {
+        return List.copyOf(obstacles.values());
+    }
+
+    /** The work so far, in steps of service code. A value also counts for its length. */
+    public long steps() {
+        return steps;
+    }
+
+    /** The release's shard of this name, or that into which it was merged. */
+    @Nullable
+    Shard shard(String name) {
+        return shards.get(MergedQueues.heirOf(
+                homes, each -> shards.containsKey(each) || leftovers.serviceOf(each) != null, name));
+    }
+
+    public void tryRow(Shard shard, TableType table, Entry row) {
+        String what = table + ": cannot read a row";
+        judgeTypes(shard, what, history -> history.misreading(table, row.value(), rollback));
+        judge(shard, what, row.value().length, reader -> {
+            TableType own = reader.rowsOf(table);
+            if (own != null) {
+                Object key = Tables.findableKey(own, row.key());
+                own.value().fromBytes(row.value());
+                RowOwner owner = own.owner();
+                String misplaced = owner == null ? null : owner.whyNotIn(key, shard.index(), shard.count());
+                if (misplaced != null) {
+                    throw new IllegalArgumentException(
+                            misplaced + ". Declare the right shard key, or first move such rows");
+                }
+            }
+        });
+    }
+
+    /** Tries what its receiver will read, and what its sender's callback will be given back. */
+    void tryLetter(Channel channel, Letter letter) {
+        tryTypesOf(channel, letter);
+        tryCall(shard(channel.to()), letter.method(), letter.kind(), letter.argument(), letter.reply());
+        tryCall(shard(channel.from()), letter.callback(), ServiceMethod.Kind.CALLBACK, letter.context(), null);
+        // Under cluster version 2 offers leave no record, so a group that already runs this release may have sent it.
+        if (keepsUnreadable) {
+            requireRecordOf(channel, letter);
+        }
+    }
+
+    /** One that this group has sent. Only an outcome can be for a method that nothing but another group has had. */
+    public void tryQueued(Channel channel, Letter letter) {
+        tryLetter(channel, letter);
+        if (!keepsUnreadable && letter.reply() == null) {
+            requireRecordOf(channel, letter);
+        }
+    }
+
+    /** A message at one end of which is a dropped service would be taken for the returning one's. */
+    public void requireNoneOf(List<String> dropped, String end) {
+        Shard shard = shard(end);
+        if (shard != null && dropped.contains(shard.service().name())) {
+            String name = shard.service().name();
+            obstacles.put(
+                    name,
+                    name + ": was dropped, but some of its messages are left; first finish with `stillframe drop "
+                            + name + "`");
+        }
+    }
+
+    /** So would the outcome of one that a dropped service has sent. That is still to run, so no drop of its sender ends it. */
+    public void requireNoSenderOf(List<String> dropped, Channel channel, Rows state) {
+        Shard sender = shard(channel.from());
+        if (sender != null && dropped.contains(sender.service().name())) {
+            String name = sender.service().name();
+            Leftovers.Service removed = Leftovers.of(state).serviceOf(channel.to());
+            String to = removed == null ? null : removed.name();
+            obstacles.putIfAbsent(
+                    name,
+                    name + ": was dropped, but its messages to " + channel.to() + " still wait to call it back; "
+                            + (to == null
+                                    ? "let them run first: see `stillframe messages list`"
+                                    : "first deploy a version that has " + to
+                                            + ", with an empty service in the place of " + name
+                                            + ", or `stillframe drop " + to + "`"));
+        }
+    }
+
+    /** A timer or a failed message, which a rollback may leave for the version that can read it. */
+    public void tryKept(Channel channel, Letter letter) {
+        if (rollback && keepsUnreadable) {
+            tryTypesOf(channel, letter);
+            tryShardOf(shard(channel.to()), letter);
+        } else {
+            tryLetter(channel, letter);
+        }
+        requireRecordOf(channel, letter);
+    }
+
+    /** One that can be read will run where it lies. */
+    private void tryShardOf(@Nullable Shard shard, Letter letter) {
+        ServiceMethod method = shard == null ? null : find(shard.service(), letter.method(), letter.kind());
+        if (shard != null
+                && method != null
+                && whyUnreadable(_ -> method.argument().fromBytes(letter.argument()), shard.service()) == null) {
+            tryCall(shard, letter.method(), letter.kind(), letter.argument(), null);
+        }
+    }
+
+    /** An earlier release of Stillframe may have removed a method and kept its service. */
+    private void requireRecordOf(Channel channel, Letter letter) {
+        requireRecordOf(shard(channel.to()), letter.method(), letter.kind());
+        requireRecordOf(shard(channel.from()), letter.callback(), ServiceMethod.Kind.CALLBACK);
+    }
+
+    private void requireRecordOf(@Nullable Shard shard, @Nullable String name, ServiceMethod.Kind kind) {
+        ServiceMethod method = shard == null || name == null ? null : find(shard.service(), name, kind);
+        if (shard != null && method != null) {
+            judgeTypes(shard, method + ": cannot read a message", history -> {
+                String step = history.has(method) ? null : missingStepOf.apply(method);
+                return step == null ? null : "no record says which type it has; " + step;
+            });
+        }
+    }
+
+    /** Only whether it would run with other values than were sent. It may still fail to run. */
+    private void tryTypesOf(Channel channel, Letter letter) {
+        byte[] outcome = letter.reply() instanceof Result.Value(byte[] value) ? value : null;
+        ServiceMethod handler =
+                tryTypes(shard(channel.to()), letter.method(), letter.kind(), letter.argument(), outcome);
+        ServiceMethod callback =
+                tryTypes(shard(channel.from()), letter.callback(), ServiceMethod.Kind.CALLBACK, letter.context(), null);
+        if (handler != null && callback != null && !callback.takesResultOf(handler) && !disagreed(handler, callback)) {
+            obstacles.put(
+                    callback.toString(),
+                    callback + ": cannot read what " + handler
+                            + " returns, but messages that need that are still waiting");
+        }
+    }
+
+    private boolean disagreed(ServiceMethod handler, ServiceMethod callback) {
+        ServiceMethod oldHandler = deployedAs(handler);
+        ServiceMethod oldCallback = deployedAs(callback);
+        return oldHandler != null && oldCallback != null && !oldCallback.takesResultOf(oldHandler);
+    }
+
+    /** Returns the method, if the release has it. */
+    private @Nullable ServiceMethod tryTypes(
+            @Nullable Shard shard,
+            @Nullable String name,
+            ServiceMethod.Kind kind,
+            byte[] argument,
+            byte @Nullable [] outcome) {
+        ServiceMethod method = shard == null || name == null ? null : find(shard.service(), name, kind);
+        if (shard != null
+                && method != null
+                && unrecorded.containsKey(shard.service().name())) {
+            refuse(
+                    shard,
+                    method + ": cannot read a message",
+                    "no record says which type it has; "
+                            + unrecorded.get(shard.service().name()) + ", or `stillframe drop " + shard.service()
+                            + "`");
+        } else if (shard != null && method != null) {
+            judgeTypes(
+                    shard,
+                    method + ": cannot read a message",
+                    history -> history.misreading(method, argument, outcome, rollback));
+        }
+        return method;
+    }
+
+    private void tryCall(
+            @Nullable Shard shard,
+            @Nullable String name,
+            ServiceMethod.Kind kind,
+            byte[] argument,
+            @Nullable Result reply) {
+        if (shard == null || name == null) {
+            return;
+        }
+        String what = shard.service() + "." + name;
+        if (find(shard.service(), name, kind) == null) {
+            ServiceType old = deployedAs(shard);
+            if (old == null || find(old, name, kind) != null) {
+                obstacles.put(what, what + ": was removed, but messages that need it are still waiting");
+            }
+            return;
+        }
+        judge(shard, what + ": cannot read a message", argument.length, reader -> {
+            ServiceMethod method = find(reader, name, kind);
+            if (method != null) {
+                int picked = method.shardOf(method.argument().fromBytes(argument), shard.count());
+                // A resharded service's timers are sent to whichever shard has their key by then.
+                if (picked >= 0 && picked != shard.index() && homes.generationOf(reader.name()) == 0) {
+                    throw new IllegalArgumentException("its shard key would pick another shard");
+                }
+                if (reply instanceof Result.Value(byte[] value)) {
+                    method.reply().fromBytes(value);
+                }
+            }
+        });
+    }
+
+    private static @Nullable ServiceMethod find(ServiceType service, String name, ServiceMethod.Kind kind) {
+        ServiceMethod method = service.method(name);
+        return method != null && method.kind() == kind ? method : null;
+    }
+
+    private @Nullable ServiceType deployedAs(Shard shard) {
+        return deployed == null ? null : deployed.service(shard.service().name());
+    }
+
+    private @Nullable ServiceMethod deployedAs(ServiceMethod method) {
+        ServiceType old =
+                deployed == null ? null : deployed.service(method.service().name());
+        return old == null ? null : find(old, method.name(), method.kind());
+    }
+
+    private void judgeTypes(Shard shard, String what, Function<TypeHistory, @Nullable String> misreading) {
+        String reason = obstacles.containsKey(what)
+                ? null
+                : misreading.apply(historyOf.apply(shard.service().name()));
+        if (reason != null) {
+            refuse(shard, what, reason);
+        }
+    }
+
+    private void refuse(Shard shard, String what, String reason) {
+        obstacles.put(what, what + " that is stored in " + shard.name() + ": " + reason);
+    }
+
+    private void judge(Shard shard, String what, int bytes, Consumer<ServiceType> read) {
+        steps += bytes;
+        String reason = obstacles.containsKey(what) ? null : whyUnreadable(read, shard.service());
+        if (reason == null) {
+            return;
+        }
+        ServiceType old = deployedAs(shard);
+        if (old == null || whyUnreadable(read, old) == null) {
+            refuse(shard, what, reason);
+        }
+    }
+
+    private @Nullable String whyUnreadable(Consumer<ServiceType> read, ServiceType reader) {
+        Allowance allowance = Budget.of(limits).allowance();
+        long before = allowance.steps();
+        try {
+            reader.program().metered(allowance, () -> {
+                read.accept(reader);
+                return true;
+            });
+            return null;
+        } catch (RuntimeException | AssertionError e) {
+            String reason = ServiceMethod.describe(e);
+            return reason.substring(0, Math.min(reason.length(), MOST_REASON_CHARS));
+        } finally {
+            steps += before - allowance.steps();
+        }
+    }
+}

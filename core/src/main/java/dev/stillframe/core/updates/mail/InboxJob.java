@@ -1,0 +1,419 @@
+package dev.stillframe.core.updates.mail;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.Deliver;
+import dev.stillframe.core.across.message.FailedMessage;
+import dev.stillframe.core.across.message.FailedMessages;
+import dev.stillframe.core.across.message.MergedQueues;
+import dev.stillframe.core.across.message.Message;
+import dev.stillframe.core.across.message.Stalled;
+import dev.stillframe.core.across.message.WaitingQueue;
+import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.across.reshard.Reshard;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Candidates;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.run.Arguments;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.Execution;
+import dev.stillframe.core.updates.block.Inputs;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.Task;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.Rounds;
+import dev.stillframe.core.updates.lead.StateQuota;
+import dev.stillframe.core.updates.lead.UpdateAttempt;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The messages that have arrived on one channel. It handles them in order, so one that waits holds up only its own. */
+final class InboxJob implements Job {
+    private static final long RETRY_MICROS = 100_000;
+
+    /** Each message waits this long before it overfills a queue, which bounds how fast that queue can grow. */
+    private static final long STUCK_MICROS = 200_000;
+
+    /** After giving up its next message, an inbox stands back this long for each inbox, so that all get a turn. */
+    private static final long TURN_MICROS = 200_000;
+
+    private final LeaderContext leading;
+    private final Node node;
+    private final Channel channel;
+    private final Inbox queued;
+    private long lastSent;
+    private long droppedUpTo;
+
+    /** This message makes room, and those before it stand in its way, so all may use the reserve. */
+    private long makesRoom;
+
+    /** Messages up to this one fail rather than wait, at an operator's word. */
+    private long skippedUpTo;
+
+    /** The stamp of the last cut in which it handled a message. */
+    private long handledAt;
+
+    private long attemptedAt;
+    private boolean paused;
+
+    // These are about the next message.
+    private @Nullable UpdateAttempt trial;
+    private long triedSequence;
+    private boolean needsLonger;
+    private Rounds.@Nullable Path path;
+    private @Nullable String cause;
+    private @Nullable ShrinkSearch search;
+    private long retryAt;
+    private long stuckSince;
+    private long gaveWayAt;
+
+    InboxJob(LeaderContext leading, Channel channel, InboxRoom room) {
+        this.queued = new Inbox(room);
+        this.leading = leading;
+        this.node = leading.node();
+        this.channel = channel;
+        this.attemptedAt = node.now();
+    }
+
+    static UpdateAttempt trialOf(LeaderContext leading, Message message) {
+        return trialOf(leading, message, leading.node().limits().micros(Limit.MAX_DEADLINE_MS));
+    }
+
+    private static UpdateAttempt trialOf(LeaderContext leading, Message message, long allowedMicros) {
+        return new UpdateAttempt(leading, message.stamp(), leading.node().now() + allowedMicros)
+                .noEarlierThan(message.letter().dueMicros());
+    }
+
+    static Task.Maker taskOf(LeaderContext leading, Message message) {
+        return Task.makerOf(message);
+    }
+
+    Channel channel() {
+        return channel;
+    }
+
+    /** {@code received} is the last message that the log has handled, and {@code inboxes} how many share the room. */
+    void add(Message message, Deliver batch, long received, int inboxes) {
+        lastSent = Math.max(lastSent, batch.sent());
+        droppedUpTo = Math.max(droppedUpTo, batch.dropped() ? message.sequence() : 0);
+        boolean standsBack = cause != null
+                && message.sequence() > Math.max(makesRoom, skippedUpTo)
+                && node.now() < gaveWayAt + inboxes * TURN_MICROS;
+        queued.offer(message, (message.sequence() == received + 1 && !standsBack) || message.sequence() == sought());
+    }
+
+    /** The message that a search for one that makes room has come to, or 0. */
+    private long sought() {
+        return search == null ? 0 : search.searchedUpTo() + 1;
+    }
+
+    /** Lets go of its messages once it is over. */
+    void close() {
+        queued.clear();
+    }
+
+    /** Why the next message waits, if it has been refused. */
+    @Nullable
+    Stalled stalled() {
+        return cause == null
+                ? null
+                : new Stalled(channel, triedSequence, cause, search == null ? 0 : search.searchedUpTo());
+    }
+
+    /** Says so if the next message has been refused for long. */
+    Stream<String> warnings() {
+        return Stream.ofNullable(cause)
+                .filter(_ -> node.now() - stuckSince >= WaitingQueue.STALLED_MICROS)
+                .map(reason -> "messages from " + channel.from() + " wait, since " + reason);
+    }
+
+    /** Lets every message sent so far fail if it cannot run, and returns how many those are. */
+    long skip() {
+        if (cause == null) {
+            return 0;
+        }
+        skippedUpTo = lastSent;
+        return lastSent - triedSequence + 1;
+    }
+
+    @Override
+    public boolean runsServiceCode() {
+        return true;
+    }
+
+    @Override
+    public boolean hasMovedOnIn(BlockBuilder cut) {
+        return handledAt == cut.stamp();
+    }
+
+    @Override
+    public boolean isStalled() {
+        boolean oneOfTooMany = node.now() - attemptedAt >= node.limits().micros(Limit.HOLD_MS);
+        return paused || cause != null || (trial == null ? oneOfTooMany : trial.hasLongAwaitedReads());
+    }
+
+    @Override
+    public long frame() {
+        return trial == null ? Long.MAX_VALUE : trial.frame();
+    }
+
+    @Override
+    public long heldBytes() {
+        return (path == null ? 0 : path.bytes()) + (trial == null ? 0 : trial.heldBytes());
+    }
+
+    /** It is over when the next message has never arrived. The sender repeats whatever came after a gap. */
+    @Override
+    public boolean attempt(BlockBuilder cut) {
+        Catalog catalog = cut.run().catalog();
+        // What comes for a shard that has been merged away is a late copy, or its sender will take it back.
+        boolean elsewhere = catalog.groupOf(channel.to(), node.group()) != node.group()
+                || MergedQueues.isMergedAway(catalog, cut.run().state(), channel.to());
+        Reshard reshard = cut.reshard();
+        attemptedAt = node.now();
+        paused = false;
+        if (elsewhere
+                || Move.isPaused(cut.run().state(), channel.to())
+                || (reshard != null && reshard.stops(channel))) {
+            paused = true;
+            trial = null;
+            cause = null;
+            // The sender hears where the shard has gone, and sends them there.
+            return elsewhere;
+        }
+        long next = channel.received(cut.run().state()) + 1;
+        queued.removeBefore(next);
+        queued.trimAfter(Math.max(next, sought()));
+        if (triedSequence != next) {
+            cause = null;
+            search = null;
+        }
+        if (search != null) {
+            makesRoom = Math.max(makesRoom, search.advance(cut, queued, next));
+            search = makesRoom > next ? null : search;
+        }
+        if (cause != null && node.now() < retryAt && queued.crowdsOthers()) {
+            giveWay(next);
+        }
+        for (Message message; (message = queued.get(next)) != null; next++) {
+            if (cut.isFull() || node.now() < retryAt || !handle(cut, message)) {
+                return false;
+            }
+            queued.remove(next);
+            handledAt = cut.stamp();
+            path = null;
+            trial = null;
+            cause = null;
+            search = null;
+            stuckSince = 0;
+            node.counters().increment(Counter.MESSAGES_HANDLED);
+            Message handled = message;
+            cut.whenLogged(() -> leading.acknowledgements().handled(handled, cut.stamp()));
+            cut.whenDiscarded(() -> takeBack(handled));
+        }
+        return cause == null && next > Math.max(makesRoom, skippedUpTo);
+    }
+
+    /** Lets go of a message that must wait, which its sender repeats. Why it waits, and the search behind it, stay. */
+    private void giveWay(long next) {
+        if (queued.get(next) != null) {
+            queued.remove(next);
+            gaveWayAt = node.now();
+        }
+    }
+
+    private void takeBack(Message message) {
+        queued.put(message);
+        trial = null;
+        cause = null;
+        search = null;
+    }
+
+    private boolean handle(BlockBuilder cut, Message message) {
+        if (triedSequence != message.sequence()) {
+            needsLonger = false;
+            path = null;
+        }
+        // A block that is discarded can make an earlier message the next again, and a trial is of one message only.
+        if (trial == null || triedSequence != message.sequence()) {
+            trial = trialOf(
+                            leading,
+                            message,
+                            (needsLonger ? 2 : 1) * node.limits().micros(Limit.MAX_DEADLINE_MS))
+                    .retracing(path);
+            path = null;
+            triedSequence = message.sequence();
+        }
+        Failure hold =
+                leading.quarantine().holdOf(Task.subjectOf(message), cut.run().catalog());
+        if (hold != null && cut.run().regime().version() >= Version.THIRD) {
+            return refused(cut, message, hold);
+        }
+        try {
+            Addressee heir = Addressee.of(cut, node.limits(), channel.to(), node.group(), message.letter());
+            if (heir == null || !heir.shard().equals(channel.to())) {
+                return heir != null && passOn(cut, message, heir);
+            }
+            UpdateAttempt.Ready ready = trial.attempt(cut, taskOf(leading, message));
+            if (trial.rounds() > mostRounds()) {
+                return fail(cut, message, tooManyRounds(message));
+            }
+            Reshard reshard = cut.reshard();
+            boolean draining = reshard != null && reshard.drains(channel);
+            return ready != null && (draining || !cut.holdsMessagesOf(ready.execution())) && admit(cut, message, ready);
+        } catch (Refusal e) {
+            // One that has come this far may have too many rounds, which only a longer trial can show.
+            needsLonger = trial.rounds() > mostRounds() / 4;
+            path = trial.pathAfter(e.failure());
+            return refused(cut, message, e.failure());
+        }
+    }
+
+    /** Each round of calls takes a block, so no more fit in a handler's time, however idle the cluster is. */
+    private long mostRounds() {
+        return node.limits().micros(Limit.MAX_DEADLINE_MS) / node.settings().blockIntervalMicros();
+    }
+
+    private Failure tooManyRounds(Message message) {
+        return new Failure(
+                Code.OVER_BUDGET,
+                channel.to() + "." + message.letter().method() + " makes more calls one after another than fit in "
+                        + node.limits().describe(Limit.MAX_DEADLINE_MS) + ": start them together, with askEach");
+    }
+
+    /** A leader of 0.2.0 sends a timer to the shard that had its key when it was set. */
+    private boolean passOn(BlockBuilder cut, Message message, Addressee heir) {
+        cut.add(failed(cut, message, new Failure(Code.UNAVAILABLE, "passed on to " + heir.shard())), null);
+        Mail.post(leading, cut, new Channel(channel.to(), heir.shard()), heir.group(), message.letter());
+        return true;
+    }
+
+    private boolean admit(BlockBuilder cut, Message message, UpdateAttempt.Ready ready) throws Refusal {
+        boolean inTheWay = message.sequence() < makesRoom;
+        try {
+            StateQuota.checkHandler(leading, cut, ready, message, message.sequence() <= makesRoom);
+        } catch (Refusal e) {
+            if (search == null && !inTheWay) {
+                search = new ShrinkSearch(leading, message.letter().method());
+            }
+            throw e;
+        }
+        boolean stuck = stuckSince != 0 && node.now() - stuckSince >= STUCK_MICROS;
+        StateQuota.checkQueues(
+                leading, cut, ready, stuck ? StateQuota.Sender.STUCK_HANDLER : StateQuota.Sender.HANDLER);
+        return commit(cut, new Item.Delivery(message, ready.inputs()), ready.execution());
+    }
+
+    /**
+     * A passing refusal is retried, and so is a handler that a deployment has yet to bring. A lasting one is the message's
+     * outcome, so that it blocks none behind it.
+     */
+    private boolean refused(BlockBuilder cut, Message message, Failure failure) {
+        boolean undeployed = failure.code() == Code.NOT_FOUND;
+        if (undeployed && isDropped(cut, message)) {
+            // The operator has said what becomes of these, so none is kept.
+            cut.add(failed(cut, message, failure), null);
+            return true;
+        }
+        boolean foreign = undeployed || (Arguments.isOfAnotherRelease(failure) && !canRead(cut, message));
+        if ((foreign ? mayBeDeployedSoon(cut) : failure.code().isPassing()) && message.sequence() > skippedUpTo) {
+            return waitBecause(failure.message() + (foreign ? ": deploy again" : ""));
+        }
+        return fail(cut, message, failure);
+    }
+
+    /** If so, the value from another release was in one of its handler's calls. */
+    private boolean canRead(BlockBuilder cut, Message message) {
+        Task.Maker maker = taskOf(leading, message);
+        try {
+            var _ = cut.guarded(
+                    maker.subject(),
+                    () -> maker.make(
+                            cut.run().catalog(), node.limits(), cut.run().regime()));
+            return true;
+        } catch (Refusal e) {
+            return false;
+        }
+    }
+
+    /** With no deployment under way, a rollback has left the message behind, and it must not hold up its queue. */
+    private boolean mayBeDeployedSoon(BlockBuilder cut) {
+        List<Shard> service = cut.run().catalog().service(cut.run().catalog().serviceNameOf(channel.to()));
+        return service == null
+                || cut.run().regime().version() < Version.THIRD
+                || Candidates.hasOneFor(
+                        cut.run().state(),
+                        service.getFirst().placement().release().application());
+    }
+
+    /**
+     * The sender's group judges a request, since this one may never have run the service, or be about to run it again. A
+     * reply may come from a group that never knew the service, but is always to a request from before it was removed.
+     */
+    private boolean isDropped(BlockBuilder cut, Message message) {
+        Leftovers.Service removed = Leftovers.of(cut.run().state()).serviceOf(channel.to());
+        return message.sequence() <= droppedUpTo
+                || (message.letter().reply() != null && removed != null && removed.dropped());
+    }
+
+    private boolean fail(BlockBuilder cut, Message message, Failure failure) {
+        return commit(cut, failed(cut, message, failure), null);
+    }
+
+    private static Item.Delivery failed(BlockBuilder cut, Message message, Failure failure) {
+        return new Item.Delivery(message, new Inputs(cut.stamp(), null, List.of(), failure));
+    }
+
+    /** A failure goes to the callback, or else is kept. If neither can be, the message stays where it is. */
+    private boolean commit(BlockBuilder cut, Item.Delivery delivery, @Nullable Execution execution) {
+        Message message = delivery.message();
+        if (message.sequence() > skippedUpTo && delivery.inputs().failure() != null) {
+            try {
+                if (!leading.fences().admitFailure(cut, message)) {
+                    return waitBecause("it fails, and a deployment must judge it first");
+                }
+            } catch (Refusal e) {
+                return waitBecause(e.failure().message());
+            }
+        }
+        Failure failure =
+                message.letter().callback() == null ? delivery.inputs().failure() : null;
+        if (failure != null) {
+            boolean skipped = message.sequence() <= skippedUpTo;
+            long roomBytes = skipped && StateQuota.admitsSkipped(leading, cut)
+                    ? Long.MAX_VALUE
+                    : node.settings().heapShareBytes(Limit.FAILED_MESSAGE_HEAP_PERCENT);
+            if (!FailedMessages.keep(cut.writes(), new FailedMessage(message, failure, cut.stamp()), roomBytes)) {
+                return waitBecause((skipped ? Stalled.SKIP_STOPPED + ": " : "") + "it fails, and "
+                        + Topology.groupName(node.group())
+                        + " has no room for more failed messages ("
+                        + node.limits().describe(Limit.FAILED_MESSAGE_HEAP_PERCENT) + "), so retry or drop those: "
+                        + failure.message().lines().findFirst().orElse(""));
+            }
+            node.counters().increment(Counter.MESSAGES_FAILED);
+            cut.whenLogged(() -> node.host()
+                    .serviceLog()
+                    .unheard(channel.to() + "." + message.letter().method(), failure));
+        }
+        cut.add(delivery, execution);
+        return true;
+    }
+
+    private boolean waitBecause(String reason) {
+        trial = null;
+        cause = reason;
+        stuckSince = stuckSince == 0 ? node.now() : stuckSince;
+        retryAt = node.now() + RETRY_MICROS;
+        return false;
+    }
+}

@@ -1,0 +1,249 @@
+package dev.stillframe.core.updates.mail;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.Deliver;
+import dev.stillframe.core.across.message.Delivered;
+import dev.stillframe.core.across.message.FailedMessages;
+import dev.stillframe.core.across.message.Letter;
+import dev.stillframe.core.across.message.Message;
+import dev.stillframe.core.across.message.MessageListing;
+import dev.stillframe.core.across.message.Stalled;
+import dev.stillframe.core.across.message.Triage;
+import dev.stillframe.core.across.message.WaitingQueue;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.RequestJob;
+import dev.stillframe.core.updates.lead.StateQuota;
+import dev.stillframe.core.updates.lead.StepJob;
+import dev.stillframe.core.updates.lead.Ticket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One term's work on messages: it makes the jobs that handle them, fire timers and obey operators, and reports. */
+public final class Mail {
+    private static final int MOST_WARNED_QUEUES = 20;
+
+    private final LeaderContext leading;
+    private final Node node;
+    private final Ledger ledger;
+    private final Leaders leaders;
+    private final Consumer<Job> starter;
+    private final Map<Channel, InboxJob> inboxes = new HashMap<>();
+    private final InboxRoom room;
+
+    /** Of the batches that wait at the turnstile. */
+    private long arrivingBytes;
+
+    private long timersCheckedHeight = -1;
+    private long timerDueMicros;
+    private final TimerJob timerJob;
+    private boolean firing;
+    private boolean timersAreDue;
+    private boolean pruning;
+    private long firedTick;
+    /** The row of deployed versions under which stranded queues were last sought. A move that brings one changes it. */
+    private byte @Nullable [] soughtUnder;
+
+    public Mail(LeaderContext leading, Leaders leaders, Consumer<Job> starter) {
+        this.leading = leading;
+        this.node = leading.node();
+        this.ledger = leading.ledger();
+        this.leaders = leaders;
+        this.starter = starter;
+        this.timerJob = new TimerJob(leading);
+        this.room = new InboxRoom(node.settings());
+    }
+
+    /** Sends a letter on the platform's own behalf. */
+    static void post(LeaderContext leading, BlockBuilder cut, Channel channel, int toGroup, Letter letter) {
+        cut.want();
+        long sequence =
+                channel.post(cut.writes(), letter, toGroup, leading.node().group(), cut.stamp());
+        cut.whenLogged(() -> leading.courier().posted(channel, sequence));
+    }
+
+    public void receive(int fromGroup, Deliver deliver) {
+        if (arrivingBytes >= room.shareBytes()) {
+            return;
+        }
+        long bytes = deliver.messages().stream().mapToLong(each -> each.length).sum();
+        arrivingBytes += bytes;
+        leading.turnstile().pass(() -> {
+            arrivingBytes -= bytes;
+            take(fromGroup, deliver);
+        });
+    }
+
+    private void take(int fromGroup, Deliver deliver) {
+        for (byte[] encoded : deliver.messages()) {
+            Message message = Message.read(new Decoder(encoded)).nowIn(fromGroup);
+            long received = message.channel().received(ledger.tip().state());
+            if (message.sequence() <= received) {
+                leading.acknowledgements().repeated(message, ledger.tip().stamp());
+                continue;
+            }
+            InboxJob inbox = inboxes.computeIfAbsent(message.channel(), this::open);
+            inbox.add(message, deliver, received, inboxes.size());
+            Stalled stalled = inbox.stalled();
+            if (stalled != null && stalled.sequence() == message.sequence()) {
+                node.send(leaders.node(message.fromGroup()), stalled);
+            }
+        }
+    }
+
+    public void receive(Delivered delivered) {
+        leading.courier().receive(delivered);
+        if (timersAreDue && !pruning) {
+            // They may wait for room in that queue, which only a block can make.
+            pruning = true;
+            starter.accept(new StepJob(delivered.stamp() - 1, _ -> {}, () -> pruning = false));
+        }
+    }
+
+    public void receive(Stalled stalled) {
+        leading.courier().receive(stalled);
+    }
+
+    public Job jobFor(Ticket ticket, Triage triage) {
+        return switch (triage.verb()) {
+            case RETRY, DROP -> new TriageJob(leading, ticket, triage);
+            case LIST_TIMERS, CANCEL_TIMERS -> new TimerPageJob(ticket, triage);
+            case LIST ->
+                new RequestJob(
+                        ticket,
+                        cut -> new Answer(MessageListing.toJson(
+                                cut.run().state(),
+                                cut.stamp(),
+                                leading.courier().queues())));
+            case SKIP -> new RequestJob(ticket, cut -> skip(cut, triage.name()));
+        };
+    }
+
+    private Answer skip(BlockBuilder cut, String queue) throws Refusal {
+        if (!StateQuota.admitsSkipped(leading, cut)) {
+            throw new Refusal(
+                    Code.OVERLOADED,
+                    Topology.groupName(node.group()) + " has no memory left to keep the messages that would fail: "
+                            + "first drop failed messages, or delete rows");
+        }
+        return TriageJob.counted(inboxes.values().stream()
+                .filter(inbox -> inbox.channel().toString().equals(queue))
+                .mapToLong(InboxJob::skip)
+                .sum());
+    }
+
+    public void ended(Job job) {
+        if (job instanceof InboxJob inbox) {
+            inboxes.remove(inbox.channel());
+            inbox.close();
+        }
+        firing &= !(job instanceof TimerJob);
+    }
+
+    /** Starts to fire timers if one is due, and otherwise asks for a turn when one will be. */
+    public void turn() {
+        if (timersCheckedHeight != ledger.tip().height()) {
+            timersCheckedHeight = ledger.tip().height();
+            timerDueMicros = TimerJob.firstDueMicros(ledger.tip().state());
+            seekStranded();
+        }
+        timersAreDue = node.time().hasCome(timerDueMicros);
+        if (timersAreDue && !firing) {
+            fire();
+        }
+    }
+
+    private void seekStranded() {
+        byte[] row = ledger.tip().state().get(Deployment.key());
+        if (!Arrays.equals(row, soughtUnder)
+                && !Deployment.of(row).homes().resharded().isEmpty()) {
+            starter.accept(new StrandedJob(leading));
+        }
+        soughtUnder = row;
+    }
+
+    /** Once for each block at most, since a timer may stay due for as long as its queue is full. */
+    private void fire() {
+        long intervalMicros = node.settings().blockIntervalMicros();
+        long now = node.clock().now();
+        if (now / intervalMicros == firedTick) {
+            node.timers().wakeIn(intervalMicros - now % intervalMicros);
+        } else {
+            firedTick = now / intervalMicros;
+            firing = true;
+            starter.accept(timerJob);
+        }
+    }
+
+    public Stream<String> warnings() {
+        FailedMessages.Totals failed = FailedMessages.totals(ledger.certified().state());
+        List<String> warnings = new ArrayList<>();
+        if (failed.count() > 0) {
+            warnings.add("it keeps " + failed.count() + " failed " + (failed.count() == 1 ? "message" : "messages")
+                    + ": see `stillframe messages list`, and retry or drop them");
+        }
+        if (failed.discarded() > 0) {
+            warnings.add("it had no room to keep " + failed.discarded() + " more that their handlers rejected ("
+                    + node.limits().describe(Limit.FAILED_MESSAGE_HEAP_PERCENT) + ")");
+        }
+        leading.courier().queues().stream()
+                .filter(WaitingQueue::isStalled)
+                .sorted(Comparator.comparingLong(WaitingQueue::ageMicros).reversed())
+                .limit(MOST_WARNED_QUEUES)
+                .forEach(queue -> warnings.add(queue.describe()));
+        return Stream.concat(warnings.stream(), inboxWarnings().sorted().limit(MOST_WARNED_QUEUES));
+    }
+
+    public void gauges(BiConsumer<String, Long> gauge) {
+        Snapshot state = ledger.certified().state();
+        FailedMessages.Totals failed = FailedMessages.totals(state);
+        List<WaitingQueue> queues = leading.courier().queues();
+        byte[] timers = StateKeys.Space.TIMER_IDS.key().toBytes();
+        gauge.accept("busy_channels", (long) leading.courier().busyChannels());
+        gauge.accept(
+                "waiting_messages",
+                queues.stream().mapToLong(WaitingQueue::depth).sum());
+        gauge.accept(
+                "oldest_message_ms",
+                queues.stream().mapToLong(WaitingQueue::ageMicros).max().orElse(0) / 1000);
+        gauge.accept(
+                "stalled_queues",
+                queues.stream().filter(WaitingQueue::isStalled).count());
+        gauge.accept("stalled_inboxes", inboxWarnings().count());
+        gauge.accept("failed_messages", failed.count());
+        gauge.accept("failed_message_bytes", failed.bytes());
+        gauge.accept("discarded_messages", failed.discarded());
+        gauge.accept("waiting_timers", state.estimateRows(timers, StateKeys.after(timers)));
+    }
+
+    private Stream<String> inboxWarnings() {
+        return inboxes.values().stream().flatMap(InboxJob::warnings);
+    }
+
+    private InboxJob open(Channel channel) {
+        InboxJob inbox = new InboxJob(leading, channel, room);
+        starter.accept(inbox);
+        return inbox;
+    }
+}

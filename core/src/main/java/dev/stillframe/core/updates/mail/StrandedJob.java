@@ -1,0 +1,57 @@
+package dev.stillframe.core.updates.mail;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.MergedQueues;
+import dev.stillframe.core.across.message.Message;
+import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.across.reshard.Reshard;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.LeaderContext;
+import java.util.List;
+
+/** Sends on the timers that 0.2.0 sent to shards which had been merged away, where they would wait for ever. */
+record StrandedJob(LeaderContext leading) implements Job {
+    static List<Channel> channels(Rows state, Catalog catalog) {
+        return catalog.homes().resharded().isEmpty()
+                ? List.of()
+                : Channel.all(state).stream()
+                        .filter(channel -> MergedQueues.isMergedAway(catalog, state, channel.to())
+                                && channel.backlog(state).count() > 0)
+                        .toList();
+    }
+
+    @Override
+    public boolean runsServiceCode() {
+        return true;
+    }
+
+    @Override
+    public boolean attempt(BlockBuilder cut) {
+        Rows state = cut.run().state();
+        List<Channel> stranded = channels(state, cut.run().catalog());
+        if (stranded.isEmpty()) {
+            return true;
+        }
+        Channel channel = stranded.stream()
+                .filter(each -> !Move.isPaused(state, each.from()))
+                .findFirst()
+                .orElse(null);
+        if (channel == null) {
+            return false;
+        }
+        Channel.Backlog backlog = channel.backlog(state);
+        Reshard reshard = cut.reshard();
+        for (Message message : channel.page(state, backlog.pruned(), backlog.sent())) {
+            Addressee to = Addressee.of(cut, leading.node().limits(), channel.to(), backlog.group(), message.letter());
+            if (to == null || (reshard != null && (reshard.holds(to.shard()) || reshard.holds(channel.from())))) {
+                break;
+            }
+            channel.takeBack(cut.writes(), message.sequence());
+            Mail.post(leading, cut, new Channel(channel.from(), to.shard()), to.group(), message.letter());
+        }
+        return false;
+    }
+}

@@ -1,0 +1,133 @@
+package dev.stillframe.core.updates.mail;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.MergedQueues;
+import dev.stillframe.core.across.message.Timer;
+import dev.stillframe.core.across.message.TimerSorting;
+import dev.stillframe.core.across.reshard.Reshard;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.LeaderContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One block's work on timers. Finding that none is due costs a search or two for each shard that has any. A term has one
+ * of these, which is started again and again.
+ */
+public final class TimerJob implements Job {
+    private static final int SORTED_PER_BLOCK = 2_000;
+
+    private final LeaderContext leading;
+
+    /** Of the shards that have a backlog, for as long as {@link #homes} holds. */
+    private final Map<String, DueTimers> backlogs = new HashMap<>();
+
+    private Homes homes = Homes.NONE;
+    /** Shards whose earlier timers still lie in a {@linkplain StrandedJob stranded} queue. Only a move brings more. */
+    private List<String> stranded = List.of();
+
+    private int turns;
+
+    public TimerJob(LeaderContext leading) {
+        this.leading = leading;
+    }
+
+    /** When a state next has work for this, or {@link Long#MAX_VALUE}. */
+    static long firstDueMicros(Rows state) {
+        return TimerSorting.of(state) == null ? Timer.firstDueMicros(state) : 0;
+    }
+
+    /** Only its argument's record says which shard of a resharded service a timer is for. */
+    @Override
+    public boolean runsServiceCode() {
+        return true;
+    }
+
+    @Override
+    public boolean attempt(BlockBuilder cut) {
+        Rows state = cut.run().state();
+        cut.whenDiscarded(backlogs::clear);
+        if (!stranded.isEmpty() || !homes.equals(cut.run().catalog().homes())) {
+            stranded = StrandedJob.channels(state, cut.run().catalog()).stream()
+                    .map(Channel::from)
+                    .toList();
+            cut.whenDiscarded(() -> homes = Homes.NONE);
+        }
+        if (!homes.equals(cut.run().catalog().homes())) {
+            homes = cut.run().catalog().homes();
+            backlogs.clear();
+        }
+        List<String> shards = new ArrayList<>(Timer.activeShards(state));
+        shards.removeAll(stranded);
+        backlogs.keySet().retainAll(shards);
+        // A block may be full before the last shard has had its turn.
+        Collections.rotate(shards, turns++);
+        TimerSorting sorting = TimerSorting.of(state);
+        Reshard reshard = cut.reshard();
+        var due = new Timer.Place(cut.timerMicros(), Long.MAX_VALUE);
+        for (String shard : shards) {
+            if (!cut.isFull() && !cut.run().catalog().isApart() && (reshard == null || !reshard.holds(shard))) {
+                Timer.Place until = sorting != null && sorting.covers(shard) ? due.orEarlier(sorting.next()) : due;
+                if (!backlogs.computeIfAbsent(shard, _ -> new DueTimers(leading, shard))
+                        .send(cut, until)) {
+                    backlogs.remove(shard);
+                }
+            }
+        }
+        if (sorting != null) {
+            sort(cut, sorting);
+        }
+        return true;
+    }
+
+    private void sort(BlockBuilder cut, TimerSorting sorting) {
+        Rows state = cut.run().state();
+        List<Timer> timers = Timer.first(state, sorting.sources(state), sorting.next(), SORTED_PER_BLOCK);
+        cut.want();
+        if (timers.isEmpty()) {
+            TimerSorting.end(cut.writes());
+            return;
+        }
+        for (Timer timer : timers) {
+            Channel channel = channelAfter(cut, sorting, timer);
+            if (channel == null) {
+                sorting.reached(cut.writes(), timer.place());
+                return;
+            }
+            if (!channel.equals(timer.channel())) {
+                Timer.cancel(cut.writes(), timer.channel().from(), timer.id());
+                timer.on(channel).store(cut.writes());
+            }
+        }
+        sorting.reached(cut.writes(), timers.getLast().place().next());
+    }
+
+    /**
+     * A timer follows the shard key of the update that set it. With none, it follows its own if the shard sent it to
+     * itself, and otherwise the shard's number. Null if that cannot be told yet.
+     */
+    private @Nullable Channel channelAfter(BlockBuilder cut, TimerSorting sorting, Timer timer) {
+        Catalog catalog = cut.run().catalog();
+        Channel old = timer.channel();
+        if (timer.ownerHash().isPresent()) {
+            List<Shard> shards = Objects.requireNonNull(catalog.service(sorting.service()));
+            int owner = shards.getFirst().service().shardOf(timer.ownerHash().getAsLong(), shards.size());
+            return new Channel(shards.get(owner).name(), old.to());
+        }
+        if (old.from().equals(old.to())) {
+            Addressee to = Addressee.of(cut, leading.node().limits(), timer);
+            return to == null ? null : new Channel(to.shard(), to.shard());
+        }
+        return new Channel(MergedQueues.heirOf(homes, catalog::isShard, old.from()), old.to());
+    }
+}

@@ -1,0 +1,101 @@
+package dev.stillframe.core.updates.mail;
+
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.FailedMessage;
+import dev.stillframe.core.across.message.FailedMessages;
+import dev.stillframe.core.across.message.Triage;
+import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.across.reshard.Reshard;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Json;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.Ticket;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Retries or drops a group's failed messages, a few in each block, and replies with their number. */
+final class TriageJob implements Job {
+    private static final int MESSAGES_PER_BLOCK = 200;
+
+    private final LeaderContext leading;
+    private final Ticket ticket;
+    private final Triage triage;
+
+    /** Messages that fail from this stamp on are left alone, or one that fails again would be retried for ever. */
+    private long began;
+
+    private @Nullable FailedMessage last;
+    private long count;
+    private boolean passedOver;
+
+    TriageJob(LeaderContext leading, Ticket ticket, Triage triage) {
+        this.leading = leading;
+        this.ticket = ticket;
+        this.triage = triage;
+    }
+
+    static Answer counted(long count) {
+        return new Answer(Json.object(out -> out.writeNumberField("result", count)));
+    }
+
+    @Override
+    public boolean attempt(BlockBuilder cut) {
+        Rows state = cut.run().state();
+        FailedMessage lastBefore = last;
+        long countBefore = count;
+        cut.whenDiscarded(() -> {
+            last = lastBefore;
+            count = countBefore;
+        });
+        cut.want();
+        if (!triage.name().isEmpty()) {
+            Stream.ofNullable(FailedMessages.find(state, triage.name())).forEach(failed -> settle(cut, failed));
+        } else {
+            began = began == 0 ? cut.stamp() : began;
+            List<FailedMessage> page = FailedMessages.after(state, last, MESSAGES_PER_BLOCK);
+            page.stream().filter(failed -> failed.stamp() < began).forEach(failed -> settle(cut, failed));
+            if (!page.isEmpty()) {
+                last = page.getLast();
+                return false;
+            }
+            FailedMessages.shards(state).stream()
+                    .filter(shard -> !Move.isPaused(state, shard))
+                    .forEach(shard -> FailedMessages.clearDiscarded(cut.writes(), shard));
+        }
+        cut.reply(
+                ticket,
+                passedOver
+                        ? new Failure(
+                                Code.UNAVAILABLE,
+                                count
+                                        + " were taken, but some are in a shard that is being handed over or resharded: try again")
+                        : counted(count));
+        return true;
+    }
+
+    /** A retry is a new message from the shard to itself, whose letter still names the first sender. */
+    private void settle(BlockBuilder cut, FailedMessage failed) {
+        String shard = failed.message().channel().to();
+        Reshard reshard = Reshard.of(cut.run().state());
+        if (Move.isPaused(cut.run().state(), shard) || (reshard != null && reshard.holds(shard))) {
+            passedOver |= !Move.isPartial(cut.run().state(), shard);
+            return;
+        }
+        FailedMessages.remove(cut.writes(), failed);
+        if (triage.verb() == Triage.Verb.RETRY) {
+            Mail.post(
+                    leading,
+                    cut,
+                    new Channel(shard, shard),
+                    leading.node().group(),
+                    failed.message().letter());
+        }
+        count++;
+    }
+}

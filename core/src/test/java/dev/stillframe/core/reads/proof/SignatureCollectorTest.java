@@ -1,0 +1,29 @@
+package dev.stillframe.core.reads.proof;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.host.StillHost;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class SignatureCollectorTest {
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void itAsksThePresentReplicasAgainWhenNoSignerIsStillInTheGroup() {
+        Topology topology = new Topology(2, 3);
+        Node node =
+                Node.of(new Settings(topology, 0, Limits.DEFAULTS, new byte[1], new byte[1], 1 << 20), new StillHost());
+        SignatureCollector canvass = new SignatureCollector(node, 1, 0, Attest.of(1, 1, List.of(), Extract.FORMAT), 0);
+        int outsider = topology.node(0, 1);
+        canvass.receive(outsider, new Attested(1, new byte[32], new byte[64], null, Attested.Hindrance.NONE));
+
+        canvass.retry();
+
+        assertThat(topology.nodesOf(1)).allMatch(node.outbox()::isOpen);
+    }
+}
