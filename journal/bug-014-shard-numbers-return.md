@@ -23,7 +23,7 @@ keeps a cluster from being stuck: if the running jar has such code already, as 0
 ## Scripts
 
 The original `rollback-uses-shard-numbers` stops in its set-up, since a resharding now needs declared tables.
-`system-tests/src/test/scripts/rollback-uses-shard-numbers` adds `.shardedByKey()` and nothing else. It passes by the refusal, and
+`system-tests/src/test/scripts/p1-shards/rollback-uses-shard-numbers` adds `.shardedByKey()` and nothing else. It passes by the refusal, and
 with `CONTROL=1` totals 1000.
 
 ## Cost
