@@ -1,0 +1,149 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** The scripted bugs in frames and time. */
+final class FrameBugs {
+    private static final String VOUCHING = "dev.stillframe.core.runtime.frame.VouchingTest";
+
+    static final List<ScriptedBug> ALL = List.of(
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Vouching: a doubt is overlooked", "runtime/frame/Cover.java", "mostDoubt <= frame &&", ""),
+                    VOUCHING,
+                    "aDoubtBeyondTheFrameIsNot"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Vouching: a seal that was not heard is overlooked",
+                            "runtime/frame/Cover.java",
+                            "&& frame <= heardByAll",
+                            ""),
+                    VOUCHING,
+                    "aGroupThatHasLongNotHeardAnotherIsNot"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Vouching: a word may leave groups out",
+                            "runtime/frame/Cover.java",
+                            "words[group].groups() == words.length ? 1 : 0",
+                            "1"),
+                    VOUCHING,
+                    "aGroupThatDoesNotKnowOfAnotherIsNot"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Vouching: an unknown group passes",
+                            "runtime/frame/View.java",
+                            "&& touched.next(by.length) < 0 && areLive(touched)",
+                            ""),
+                    VOUCHING,
+                    "aGroupThatThisNodeDoesNotKnowOfIsNot"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Vouching: a group with no word passes",
+                            "runtime/frame/View.java",
+                            "&& touched.next(by.length) < 0",
+                            ""),
+                    VOUCHING,
+                    "aLiveGroupThatHasNoWordInTheFrameIsNot"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Vouching: a group that was left out passes",
+                            "runtime/frame/View.java",
+                            "&& areLive(touched)",
+                            ""),
+                    VOUCHING,
+                    "aGroupThatHasBeenLeftOutIsNot"),
+            new ScriptedBug(
+                    new PlantedBug("Vouching: any frame passes", "runtime/frame/View.java", "frame == stable &&", ""),
+                    VOUCHING,
+                    "aLaterFrameIsNot"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Vouching: a bound never ages",
+                            "runtime/frame/View.java",
+                            "vouchedAt >= sinceMicros",
+                            "vouchedAt > Long.MIN_VALUE"),
+                    VOUCHING,
+                    "aGroupThatWasLastDatedBeforeTheStalenessLimitIsNot"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Time: timers go by the leader's clock between polls",
+                            "runtime/time/AgreedTime.java",
+                            "Math.min(micros, reachedMicros)",
+                            "micros"),
+                    "WallClockTest",
+                    "aLeaderWhoseClocksLeapBetweenPollsFiresNoTimerEarly"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Late group: reads leave the last whole frame at once",
+                            "runtime/frame/LastCompleteFrame.java",
+                            "kept = whole ? null : lastWhole;",
+                            "kept = null;"),
+                    "LateGroupTest",
+                    "readsKeepToTheLastWholeFrameButNotAgainstATokenOrForLong"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Late group: reads keep to the last whole frame for the whole staleness limit",
+                            "runtime/frame/LastCompleteFrame.java",
+                            "Math.max(sinceMicros, now - mostAgeMicros)",
+                            "sinceMicros"),
+                    "LateGroupTest",
+                    "readsKeepToTheLastWholeFrameButNotAgainstATokenOrForLong"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Overload: a reader that trails says that it is ready",
+                            "runtime/frame/Frames.java",
+                            "trails = outrun > live.count() / 4;",
+                            "trails = outrun < 0;"),
+                    "FallbackBudgetTest",
+                    "p11AReaderThatTrailsSaysSoAndRefusesAtOnceWhatItWouldHaveToFetch"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Scale: questions about late frames have no budget",
+                            "runtime/frame/Questions.java",
+                            "BUDGET_MICROS = 8_000",
+                            "BUDGET_MICROS = 0"),
+                    "LateFramesTest",
+                    "aReaderAsksWithinItsBudgetAndStillAnswers"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Scale: every leader chases a dead group as a hub does",
+                            "runtime/frame/Chase.java",
+                            "hubIsHeard ? patience * Sections.count(node.topology()) : patience",
+                            "patience"),
+                    "LateFramesTest",
+                    "aDeadGroupIsSoughtMostlyByTheHubs"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Time: a timer does not wait for the majority",
+                            "runtime/time/AgreedTime.java",
+                            "return timers.now() + offset;",
+                            "return clock.now() + skewMicros;"),
+                    "WallClockTest",
+                    "oneFastClockMakesNoTimerEarlyAndNeverTurnsTheTimeBack"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Pace: every crowd is dense",
+                            "runtime/frame/Horizon.java",
+                            "crowd != Crowd.NONE && knowsOnlyDenseCrowds()",
+                            "crowd != Crowd.NONE"),
+                    "BlockIntervalTest",
+                    "itFollowsTheRateUpAndDown"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A leader goes on giving its messages to a hub that loses them",
+                            "runtime/frame/Rides.java",
+                            "node.now() < distrustedUntil",
+                            "distrustedUntil < 0"),
+                    "RidesTest",
+                    "aLeaderThatCannotReachItsHubGoesWithout"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A short suspension does not age the anchors",
+                            "runtime/frame/Frames.java",
+                            "stalenessMicros + lostMicros",
+                            "stalenessMicros"),
+                    "OrderTest",
+                    "aSuspensionTooShortToBeAJumpCountsTowardTheStalenessLimit"));
+
+    private FrameBugs() {}
+}

@@ -1,0 +1,167 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** The scripted bugs in consensus and the members of groups. */
+final class GroupBugs {
+    static final List<ScriptedBug> ALL = List.of(
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Time: a sole voter trusts its monotonic clock",
+                            "replica/ClockPoll.java",
+                            "time.set(time.now() - aheadMicros);",
+                            ""),
+                    "WallClockTest",
+                    "aGroupOfOneThatHearsNoOtherDoesNotRunAheadWithItsMonotonicClock"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "The log counts for nothing once a checkpoint has begun",
+                            "replica/Applier.java",
+                            "Math.max(loggedBytes, raft.logBytes())",
+                            "loggedBytes"),
+                    "KeptEntriesTest",
+                    "whatTheLogHoldsIsNeverOfferedToALongReply"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Time: any one wall clock holds it back",
+                            "replica/ClockPoll.java",
+                            "mosts[majority - 1]);",
+                            "mosts[0]); earliest = Math.min(earliest, node.now() + mosts[0]); latest = earliest;"),
+                    "WallClockTest",
+                    "noMinoritySetsTheTimeThroughRestartsAndJumps"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Time: a small correction turns it back",
+                            "group/ledger/Skew.java",
+                            "standsStill ? toldMicros : 0",
+                            "0"),
+                    "WallClockTest",
+                    "oneFastClockMakesNoTimerEarlyAndNeverTurnsTheTimeBack"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Time: a sole voter trusts its own clock",
+                            "replica/ClockPoll.java",
+                            "GROUPS_A_SOLE_VOTER_ASKS = 4",
+                            "GROUPS_A_SOLE_VOTER_ASKS = 0"),
+                    "WallClockTest",
+                    "aGroupOfOneGoesByTheOtherGroups"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "One node's death condemns the update that it was running",
+                            "group/work/Quarantine.java",
+                            "return earlier != null && (",
+                            "return earlier == null || ("),
+                    "SuspectedUpdatesTest",
+                    "anUpdateWhoseLeaderDiedUnderItRunsAgainAfterAPause"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "An update may end every leader in turn",
+                            "group/work/Quarantine.java",
+                            "node.now() >= earlier.waitsUntil()",
+                            "node.now() < 0"),
+                    "SuspectedUpdatesTest",
+                    "oneUnderWhichTwoHaveDiedIsNotHandedToAThird"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A turn is skipped for an update that no tick will take up",
+                            "replica/VoterDispatcher.java",
+                            "&& replication.awaitsTick()",
+                            ""),
+                    "SkippedTurnsTest",
+                    "aLoneUpdateWaitsForNoTimer"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A call does not end a follower's lull", "replica/Lull.java", "untilMicros = 0;", ""),
+                    "SkippedTurnsTest",
+                    "aLoneUpdateWaitsForNoTimer"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A turn is skipped for the echo that completes a majority",
+                            "group/certify/Pulses.java",
+                            "followedAt > before || newlyEager",
+                            "newlyEager"),
+                    "SkippedTurnsTest",
+                    "aFreshReadWaitsForNoTimer"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Members: a second change takes an epoch that has one",
+                            "group/ledger/EpochRegister.java",
+                            "epoch > read(state, cluster).epoch()",
+                            "epoch >= read(state, cluster).epoch()"),
+                    "RacingOperatorsTest",
+                    "theFirstChangeStandsThoughItsLeaderLosesItsDisk"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Members: a sole replica leads at once after a restart",
+                            "group/consensus/Election.java",
+                            "return Timing.ALONE_MICROS;",
+                            "return 0;"),
+                    "ResizingTest",
+                    "aDiskFromBeforeTheGroupGrewLosesNoUpdateWhileItsPeersAreUp"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Members: a disk that has led alone is kept",
+                            "base/cluster/Topology.java",
+                            "return replicasThen == 1 && voting > 1;",
+                            "return false;"),
+                    "ResizingTest",
+                    "aDiskThatHasLedAloneNeverOverwritesItsGrownGroup"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Members: the log goes on in the segment that init wrote",
+                            "group/log/Recovery.java",
+                            "&& found.getFirst().number() != Segments.FIRST",
+                            "&& true"),
+                    "ResizingTest",
+                    "aNewGroupsFilesCopiedOverUsedDisksChangeNothing"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A replica with no vote counts toward a majority",
+                            "group/consensus/Quorum.java",
+                            "if (replica >= replicas)",
+                            "if (replica < 0)"),
+                    "ResizingTest",
+                    "replicasThatDoNotVoteYetMakeNoMajority"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "The only voter trusts its disk",
+                            "group/consensus/Campaign.java",
+                            "&& !mayBeOutdated()",
+                            ""),
+                    "ResizingTest",
+                    "anOldDiskThatHearsOfHavingTheOnlyVoteAsksTheOthers"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A disk that forgot leading alone is trusted",
+                            "group/consensus/Raft.java",
+                            "knownVoting > 1 &&",
+                            "knownVoting < 0 &&"),
+                    "ResizingTest",
+                    "anOldDiskThatHearsOfHavingBeenAloneDoesNotLead"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "An epoch is settled as soon as the leader has it",
+                            "group/consensus/Leadership.java",
+                            "member.commitIndex >= markIndex && !waived",
+                            "!waived"),
+                    "ResizingTest",
+                    "anEpochIsNotSettledUntilItsOwnMajorityHasIt"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Two votes come or go in one epoch",
+                            "base/cluster/NextEpoch.java",
+                            "next.voting += Integer.signum(wanted - now.voting());",
+                            "next.voting = wanted;"),
+                    "ResizingTest",
+                    "replicasThatMissAnEpochCannotLeadBesideThoseThatHaveIt"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A reader keeps the lead",
+                            "group/consensus/Handover.java",
+                            "boolean suits = member.isReader(member.self)",
+                            "boolean suits = member.self < 0"),
+                    "ResizingTest",
+                    "aReaderLeadsOnlyWhileNoOtherReplicaCan"));
+
+    private GroupBugs() {}
+}

@@ -1,0 +1,103 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** The scripted bugs in moves, reshardings and backups. */
+final class ShardBugs {
+    static final List<ScriptedBug> ALL = List.of(
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A move begins between a deployment's rounds",
+                            "across/move/Move.java",
+                            "|| Reservation.inForce(state, stamp) != null",
+                            ""),
+                    "RacingCommandsTest",
+                    "aDeploymentThatMeetsAMoveOrAReshardingIsDoneOrRefused"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Keys go to the wrong heir",
+                            "across/reshard/Sorter.java",
+                            "shardOf(hash, plan.shards())",
+                            "shardOf(hash + 1, plan.shards())"),
+                    "IdempotencyKeysTest",
+                    "eachKeyGoesToOneShardThroughSplitsAndMergesAndKeepsItsTime"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Members: a group whose removal lost stays retired",
+                            "across/move/Retirement.java",
+                            "state.delete(key());",
+                            ""),
+                    "RacingOperatorsTest",
+                    "aGroupWhoseRemovalLostTakesShardsAgain"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Members: a group that missed a later deployment denies what it added",
+                            "across/backup/Founding.java",
+                            "copied.unconfirmed(true)",
+                            "copied.unconfirmed(false)"),
+                    "GrowingTest",
+                    "aNewGroupThatMissedALaterDeploymentDeniesNothingThatItAdded"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A resharding leaves idempotency keys with the old shard",
+                            "across/reshard/Sorter.java",
+                            "share(row, keys);",
+                            ""),
+                    "ReshardTest",
+                    "aSplitAndAMergeFailNoKeyedCallAndEveryFrameSeesEachRowOnce"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A resharding does not wait for messages on their way",
+                            "across/reshard/Coordinator.java",
+                            "boolean quiet = sent ==",
+                            "boolean quiet = sent >="),
+                    "ReshardTest",
+                    "aSplitWaitsForMessagesThatAreSlowToArrive"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A resharding does not check a row's shard key",
+                            "across/reshard/Sorter.java",
+                            "if (misplaced != null)",
+                            "if (misplaced == \"\")"),
+                    "RowOwnerTest",
+                    "aRowThatStrayedDuringTheDeploymentUndoesAReshardingUntilItIsDeleted"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A moved shard's ids start again",
+                            "across/move/Arrivals.java",
+                            "edit.raiseIds(parcel.ids());",
+                            ""),
+                    "ShardMoveTest",
+                    "keysIdsTimersAndFailedMessagesGoWithIt"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A move leaves timers behind", "across/move/ShardRows.java", "StateKeys.Space.TIMERS,", ""),
+                    "ShardMoveTest",
+                    "keysIdsTimersAndFailedMessagesGoWithIt"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A copy goes on though its changes are lost",
+                            "across/move/Copy.java",
+                            "long height = from.isAtStart() ?",
+                            "long height = from.next() != null ?"),
+                    "ShardMoveTest",
+                    "aKillAtAnyStepFinishesItOrUndoesIt"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "No other group hears of a move",
+                            "across/move/Forwarding.java",
+                            "tell(group, true); repeatAt",
+                            "repeatAt"),
+                    "ShardMoveTest",
+                    "aGroupThatWasDownFindsTheShardWithoutItsOldGroup"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A move leaves the counts of a timer's merged queue behind",
+                            "across/move/ShardRows.java",
+                            "StateKeys.Space.MERGED_QUEUES,",
+                            ""),
+                    "TimerBacklogTest",
+                    "aShardThatIsMergedAwayAndComesBackElsewhereGoesOnCounting"));
+
+    private ShardBugs() {}
+}
