@@ -68,7 +68,8 @@ final class Bank {
 
         record Posting(String owner, long id) {}
 
-        static final Table<Posting, Long> POSTINGS = Table.of("postings", Posting.class, Long.class);
+        static final Table<Posting, Long> POSTINGS =
+                Table.of("postings", Posting.class, Long.class).perShard();
 
         @Exposed
         public static long deposit(Update cx, Deposit deposit) {

@@ -62,8 +62,8 @@ final class Shop {
             }
 
             @Service(name = "stock", shards = 2) class Stock {
-                static final Table<String, Integer> COUNTS = Table.of("counts", String.class, Integer.class);
-                static final Table<Integer, String> BLOBS = Table.of("blobs", Integer.class, String.class);
+                static final Table<String, Integer> COUNTS = Table.of("counts", String.class, Integer.class).perShard();
+                static final Table<Integer, String> BLOBS = Table.of("blobs", Integer.class, String.class).perShard();
 
                 @Exposed public static void put(Update cx, Item item) { cx.put(COUNTS, item.name(), item.count()); }
 

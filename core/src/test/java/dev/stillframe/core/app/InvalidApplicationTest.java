@@ -95,9 +95,9 @@ class InvalidApplicationTest {
     @Test
     void typesAndTablesAreChecked() {
         assertThat(problems(TestJars.service("""
-                static final Table<Long, String> A = Table.of("rows", Long.class, String.class);
-                static final Table<Long, String> B = Table.of("rows", Long.class, String.class);
-                static final Table<Long, Object> C = Table.of("things", Long.class, Object.class);
+                static final Table<Long, String> A = Table.of("rows", Long.class, String.class).perShard();
+                static final Table<Long, String> B = Table.of("rows", Long.class, String.class).perShard();
+                static final Table<Long, Object> C = Table.of("things", Long.class, Object.class).perShard();
                 public static StringBuilder build(Read cx) { return null; }
                 """)))
                 .map(problem -> problem.substring(0, problem.indexOf(':')))

@@ -31,8 +31,8 @@ class ProgramTest {
                     Add { while (count < 0) {} }
                 }
                 @Service(name = "carts", shards = 3) class Carts {
-                    private static final Table<UserId, String> NOTES = Table.of("notes", UserId.class, String.class);
-                    static final Table<UserId, Integer> COUNTS = Table.of("counts", UserId.class, Integer.class);
+                    private static final Table<UserId, String> NOTES = Table.of("notes", UserId.class, String.class).perShard();
+                    static final Table<UserId, Integer> COUNTS = Table.of("counts", UserId.class, Integer.class).perShard();
                     @Exposed @ReadsOwnService public static void addToCart(Update cx, Add add) {}
                     @Recursive public static long owner(Read cx, @ShardKey long user) { return user + 1; }
                     public static String heard(Update cx, Integer context, Outcome<List<String>> outcome) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StraysTest {
     private static final byte[] JAR = TestJars.compile("""
             @Application(name = "shop", services = Shop.class) @Service(name = "shop", shards = 2) class Shop {
-                static final Table<Integer, Integer> VISITS = Table.of("visits", Integer.class, Integer.class);
+                static final Table<Integer, Integer> VISITS = Table.of("visits", Integer.class, Integer.class).perShard();
                 @Exposed public static void visit(Update cx, @ShardKey int id) { cx.put(VISITS, id, 1); }
             }""");
 

@@ -44,7 +44,7 @@ class AdmissionTest {
             }
 
             @Service(name = "depots", shards = 64) class Depots {
-                static final Table<Long, String> STOCK = Table.of("stock", Long.class, String.class);
+                static final Table<Long, String> STOCK = Table.of("stock", Long.class, String.class).perShard();
 
                 public static void stock(Update cx, @ShardKey int key) { cx.put(STOCK, cx.newId(), "x".repeat(400_000) + Notes.work(900_000)); }
             }

@@ -27,7 +27,7 @@ class CrowdedMissesTest {
             @Application(name = "shop", services = {Items.class}) class Shop {}
 
             @Service(name = "items", shards = 8) class Items {
-                static final Table<Integer, String> TEXTS = Table.of("texts", Integer.class, String.class);
+                static final Table<Integer, String> TEXTS = Table.of("texts", Integer.class, String.class).perShard();
 
                 @Exposed public static void list(Update cx, @ShardKey int id) { cx.put(TEXTS, id, "x".repeat(5_000 + id)); }
 

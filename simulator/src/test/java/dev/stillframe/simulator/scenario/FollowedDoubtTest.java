@@ -19,7 +19,7 @@ class FollowedDoubtTest {
             @Application(name = "diary", services = Log.class) class Diary {}
             record Line(int step, int bytes) {}
             @Service(name = "log", shards = 2) class Log {
-                static final Table<Integer, String> LINES = Table.of("lines", Integer.class, String.class);
+                static final Table<Integer, String> LINES = Table.of("lines", Integer.class, String.class).perShard();
                 @Exposed public static void put(Update cx, Line line) { cx.put(LINES, line.step(), "x".repeat(line.bytes())); }
             }
             """);

@@ -30,7 +30,7 @@ class FollowedPastTest {
                 @Exposed public static void set(Update cx, @ShardKey int id) { %s }
             }
             @Service(name = "archive", shards = 3) class Archive {
-                static final Table<Integer, String> PAGES = Table.of("pages", Integer.class, String.class);
+                static final Table<Integer, String> PAGES = Table.of("pages", Integer.class, String.class).perShard();
                 @Exposed public static void fill(Update cx, int rows) {
                     for (int row = 0; row < rows; row++) { cx.put(PAGES, row, "x".repeat(100_000)); }
                 }
@@ -238,7 +238,7 @@ class FollowedPastTest {
     private static byte[] withPrice(String fields, String body, String values) {
         return TestJars.compile(SOURCE.formatted(
                 "record Price(" + fields + ") {" + body + "}"
-                        + " static final Table<Integer, Price> PRICES = Table.of(\"prices\", Integer.class, Price.class);",
+                        + " static final Table<Integer, Price> PRICES = Table.of(\"prices\", Integer.class, Price.class).perShard();",
                 "cx.put(PRICES, id, new Price(" + values + "));"));
     }
 

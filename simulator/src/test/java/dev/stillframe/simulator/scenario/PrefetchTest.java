@@ -30,7 +30,7 @@ class PrefetchTest {
             }
 
             @Service(name = "bins", shards = 2) class Bins {
-                static final Table<Integer, Integer> COUNTS = Table.of("counts", Integer.class, Integer.class);
+                static final Table<Integer, Integer> COUNTS = Table.of("counts", Integer.class, Integer.class).perShard();
 
                 public static int count(Read cx, @ShardKey int id) { return cx.get(COUNTS, id).orElse(0); }
             }

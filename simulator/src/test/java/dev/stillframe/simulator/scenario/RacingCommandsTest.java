@@ -41,7 +41,7 @@ class RacingCommandsTest {
     private static final byte[] RED = jar("red", "");
     private static final byte[] BLUE = jar("blue", "");
     private static final byte[] NOTED = jar("noted", """
-            static final Table<Integer, Integer> NOTES = Table.of("notes", Integer.class, Integer.class);
+            static final Table<Integer, Integer> NOTES = Table.of("notes", Integer.class, Integer.class).perShard();
             @Exposed public static void fill(Update cx, int row) { cx.put(NOTES, row, row); }
             @Exposed public static int count(Read cx, int unused) { return cx.scan(NOTES, null, null, 10).size(); }
             """);

@@ -19,7 +19,7 @@ class RidesTest {
             @Application(name = "post", services = Box.class) class App {}
             record Note(@ShardKey int box, int to) {}
             @Service(name = "box", shards = 24) class Box {
-                static final Table<Integer, Integer> MARKS = Table.of("marks", Integer.class, Integer.class);
+                static final Table<Integer, Integer> MARKS = Table.of("marks", Integer.class, Integer.class).perShard();
                 @Exposed public static void mark(Update cx, Note note) { cx.put(MARKS, note.box(), note.to()); }
                 @Exposed public static void post(Update cx, Note note) { cx.send(Box::mark, new Note(note.to(), 0)); }
             }

@@ -16,7 +16,7 @@ class SwellingQueuesTest {
             @Application(name = "post", services = {Desk.class, Gate.class}) class Post {}
 
             @Service(name = "desk", shards = 12) class Desk {
-                static final Table<Long, String> FILED = Table.of("filed", Long.class, String.class);
+                static final Table<Long, String> FILED = Table.of("filed", Long.class, String.class).perShard();
                 record Job(@ShardKey int key, int next, int keep, String text) {}
 
                 @Exposed public static void one(Update cx, @ShardKey int keep) { for (int i = 0; i < 300; i++) { cx.send(Desk::render, new Job(1, 2, i % 10 == 0 ? keep : 1, "")); } }

@@ -13,7 +13,8 @@ import dev.stillframe.api.Update;
 public final class Trail {
     public static final int SHARDS = 6;
 
-    static final Table<Long, Long> NEXT = Table.of("next", Long.class, Long.class);
+    static final Table<Long, Long> NEXT =
+            Table.of("next", Long.class, Long.class).perShard();
 
     public record Span(long from, int rows) {}
 

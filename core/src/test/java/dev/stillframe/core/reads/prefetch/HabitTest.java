@@ -41,14 +41,14 @@ class HabitTest {
             record Line(long order, int number) {}
 
             @Service(name = "orders", shards = 5) class Orders {
-                static final Table<Line, Integer> LINES = Table.of("lines", Line.class, Integer.class);
-                static final Table<Long, Order> ORDERS = Table.of("orders", Long.class, Order.class);
+                static final Table<Line, Integer> LINES = Table.of("lines", Line.class, Integer.class).perShard();
+                static final Table<Long, Order> ORDERS = Table.of("orders", Long.class, Order.class).perShard();
 
                 @Exposed public static Line look(Read cx, Look look) { return null; }
             }
 
             @Service(name = "people", shards = 3) class People {
-                static final Table<String, Integer> PEOPLE = Table.of("people", String.class, Integer.class);
+                static final Table<String, Integer> PEOPLE = Table.of("people", String.class, Integer.class).perShard();
             }
             """);
 

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** A map from strings to strings. No client gives a shard key: callers name the cell, such as {@code cell-4}. */
 @Service(name = "cell", shards = 24)
 public final class Cell {
-    static final Table<String, String> VALUES = Table.of("values", String.class, String.class);
+    static final Table<String, String> VALUES =
+            Table.of("values", String.class, String.class).perShard();
 
     private static final String PREFIX = "cell-";
 

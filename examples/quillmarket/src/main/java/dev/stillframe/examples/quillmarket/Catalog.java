@@ -16,9 +16,12 @@ public final class Catalog {
     /** A spread catalog is several bands of this many shards, and a term's products all lie in one band. */
     static final int SHARDS_PER_TERM = 10;
 
-    static final Table<Integer, Item> ITEMS = Table.of("items", Integer.class, Item.class);
-    static final Table<Posting, Boolean> BY_TERM = Table.of("by_term", Posting.class, Boolean.class);
-    static final Table<Integer, ProductIds> BY_SELLER = Table.of("by_seller", Integer.class, ProductIds.class);
+    static final Table<Integer, Item> ITEMS =
+            Table.of("items", Integer.class, Item.class).shardedByKey();
+    static final Table<Posting, Boolean> BY_TERM =
+            Table.of("by_term", Posting.class, Boolean.class).perShard();
+    static final Table<Integer, ProductIds> BY_SELLER =
+            Table.of("by_seller", Integer.class, ProductIds.class).perShard();
 
     private static final int MATCHES_PER_SHARD = 10;
 

@@ -28,8 +28,10 @@ import java.util.List;
 /** The front door: it assembles pages from the other services, and keeps carts and orders. */
 @Service(name = "storefront", shards = 12)
 public final class Storefront {
-    static final Table<Integer, Cart> CARTS = Table.of("carts", Integer.class, Cart.class);
-    static final Table<OrderKey, Order> ORDERS = Table.of("orders", OrderKey.class, Order.class);
+    static final Table<Integer, Cart> CARTS =
+            Table.of("carts", Integer.class, Cart.class).shardedByKey();
+    static final Table<OrderKey, Order> ORDERS =
+            Table.of("orders", OrderKey.class, Order.class).shardedBy("user");
 
     private static final int MOST_ITEMS = 500;
     private static final int MOST_ORDERS = 100;

@@ -26,10 +26,14 @@ public final class Wallets {
 
     record Note(@ShardKey int id, int mark, Mood mood) {}
 
-    static final Table<Integer, Wallet> EVEN = Table.of("even", Integer.class, Wallet.class);
-    static final Table<Integer, Wallet> ODD = Table.of("odd", Integer.class, Wallet.class);
-    static final Table<Integer, Gift> GIFTS = Table.of("gifts", Integer.class, Gift.class);
-    static final Table<Integer, Note> NOTES = Table.of("notes", Integer.class, Note.class);
+    static final Table<Integer, Wallet> EVEN =
+            Table.of("even", Integer.class, Wallet.class).shardedByKey();
+    static final Table<Integer, Wallet> ODD =
+            Table.of("odd", Integer.class, Wallet.class).shardedByKey();
+    static final Table<Integer, Gift> GIFTS =
+            Table.of("gifts", Integer.class, Gift.class).perShard();
+    static final Table<Integer, Note> NOTES =
+            Table.of("notes", Integer.class, Note.class).shardedByKey();
 
     private Wallets() {}
 

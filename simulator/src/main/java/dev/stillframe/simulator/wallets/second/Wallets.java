@@ -43,11 +43,16 @@ public final class Wallets {
     /** @param least the lowest amount anywhere in a wallet */
     record Audit(int least, List<Integer> emptiedGifts) {}
 
-    static final Table<Integer, Wallet> EVEN = Table.of("even", Integer.class, Wallet.class);
-    static final Table<Integer, Wallet> ODD = Table.of("odd", Integer.class, Wallet.class);
-    static final Table<Integer, Gift> GIFTS = Table.of("gifts", Integer.class, Gift.class);
-    static final Table<Integer, Note> NOTES = Table.of("notes", Integer.class, Note.class);
-    static final Table<Integer, Integer> BADGES = Table.of("badges", Integer.class, Integer.class);
+    static final Table<Integer, Wallet> EVEN =
+            Table.of("even", Integer.class, Wallet.class).shardedByKey();
+    static final Table<Integer, Wallet> ODD =
+            Table.of("odd", Integer.class, Wallet.class).shardedByKey();
+    static final Table<Integer, Gift> GIFTS =
+            Table.of("gifts", Integer.class, Gift.class).perShard();
+    static final Table<Integer, Note> NOTES =
+            Table.of("notes", Integer.class, Note.class).shardedByKey();
+    static final Table<Integer, Integer> BADGES =
+            Table.of("badges", Integer.class, Integer.class).shardedByKey();
 
     private Wallets() {}
 
