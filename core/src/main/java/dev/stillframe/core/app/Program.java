@@ -103,16 +103,6 @@ public final class Program {
         return List.copyOf(servicesByClass.keySet()).get(services.indexOf(service));
     }
 
-    /** Whether it uses what release 0.2.0 cannot load. */
-    public boolean declaresOwnersOfRows() {
-        return services.stream().flatMap(service -> service.tables().stream()).anyMatch(TableType::saysWhoseItsRowsAre);
-    }
-
-    /** Whether it uses classes of the JDK that release 0.2.0 refuses. */
-    public boolean usesNewerClasses() {
-        return sandbox.usesNewerClasses();
-    }
-
     /** Its services' names and shards, in order, which say where its rows lie. */
     public List<String> outline() {
         return outline;
@@ -135,20 +125,6 @@ public final class Program {
             return old == null
                     || handlersOf(old).anyMatch(handler -> counterpart(handler, service) == null)
                     || handlersOf(service).anyMatch(handler -> mayRefuse(handler, counterpart(handler, old)));
-        });
-    }
-
-    /** The same of the rows and messages that another version can go on writing while it runs. */
-    public boolean mayRefuseWritesOf(Program running) {
-        return services.stream().anyMatch(service -> {
-            ServiceType old = running.service(service.name());
-            return old != null
-                    && (service.tables().stream()
-                                    .anyMatch(table -> old.rowsOf(table) != null && table.mayRefuseRowsOf(running))
-                            || handlersOf(old).anyMatch(handler -> {
-                                ServiceMethod heir = counterpart(handler, service);
-                                return heir == null || mayRefuse(heir, handler);
-                            }));
         });
     }
 
@@ -215,23 +191,19 @@ public final class Program {
         return evolution;
     }
 
-    /**
-     * Why this version cannot replace a deployed one. Empty if it can. A rollback may remove more.
-     *
-     * @param fenced whether the cluster will make sure that no row or queued message needs what this version lacks
-     */
-    public List<String> incompatibilities(Program deployed, boolean rollback, boolean fenced) {
-        return Upgrade.obstacles(deployed, this, rollback, fenced, Set.of());
+    /** Why this version cannot replace a deployed one. Empty if it can. A rollback may remove more. */
+    public List<String> incompatibilities(Program deployed, boolean rollback) {
+        return Upgrade.obstacles(deployed, this, rollback, Set.of());
     }
 
-    /** The same of a rollback, which may also change the reads that never meet the other version, as release 0.2.0 let them. */
-    public List<String> obstaclesToReturn(byte[] jar, Program deployed, byte[] deployedJar, boolean fenced) {
-        if (incompatibilities(deployed, true, fenced).isEmpty()) {
+    /** The same of a rollback, which may also change the reads that never meet the other version. */
+    public List<String> obstaclesToReturn(byte[] jar, Program deployed, byte[] deployedJar) {
+        if (incompatibilities(deployed, true).isEmpty()) {
             return List.of();
         }
         Set<ServiceMethod> local =
                 Stream.concat(localReads(jar), deployed.localReads(deployedJar)).collect(Collectors.toSet());
-        return Upgrade.obstacles(deployed, this, true, fenced, local);
+        return Upgrade.obstacles(deployed, this, true, local);
     }
 
     /** Those that only the reads of their own service call, if that has one shard. A frame has one version of it. */

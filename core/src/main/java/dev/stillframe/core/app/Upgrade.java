@@ -2,7 +2,6 @@ package dev.stillframe.core.app;
 
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Evolution;
-import dev.stillframe.core.codec.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A rollback may also remove a service, whose rows and messages wait for its return, and a read that others call,
  * which is unavailable to them for a moment, as it was when it was added.
  *
- * <p>Behind a fence the stored data decides more: either version may lack enum constants and subtypes of the other's, and
+ * <p>Behind the deployment's fence the stored data decides the rest: either version may lack enum constants and subtypes of the other's, and
  * a rollback may remove a handler or a callback.
  */
 final class Upgrade {
@@ -31,20 +30,16 @@ final class Upgrade {
     private final List<String> obstacles = new ArrayList<>();
     private final boolean rollback;
 
-    private final boolean fenced;
-
     /** Of both versions, the methods that no call from the other can reach. */
     private final Set<ServiceMethod> local;
 
-    private Upgrade(boolean rollback, boolean fenced, Set<ServiceMethod> local) {
+    private Upgrade(boolean rollback, Set<ServiceMethod> local) {
         this.local = local;
-        this.fenced = fenced;
         this.rollback = rollback;
     }
 
-    static List<String> obstacles(
-            Program deployed, Program next, boolean rollback, boolean fenced, Set<ServiceMethod> local) {
-        var upgrade = new Upgrade(rollback, fenced, local);
+    static List<String> obstacles(Program deployed, Program next, boolean rollback, Set<ServiceMethod> local) {
+        var upgrade = new Upgrade(rollback, local);
         List<String> order = next.services().stream().map(ServiceType::name).toList();
         for (int place = 0; place < deployed.services().size(); place++) {
             ServiceType old = deployed.services().get(place);
@@ -72,7 +67,7 @@ final class Upgrade {
         for (TableType table : next.tables()) {
             TableType stored = old.counterpartOf(table);
             if (stored != null) {
-                refuse(table, "cannot read stored keys", unreadable(table.key(), stored.key()));
+                refuse(table, "cannot read stored keys", table.key().conflictsWith(stored.key()));
                 refuse(table, "cannot read stored values", unreadable(table, stored));
             }
         }
@@ -88,7 +83,7 @@ final class Upgrade {
             ServiceMethod successor = next.method(method.name());
             if (successor != null) {
                 compare(method, successor);
-            } else if (method.isLinked() && !(rollback && (fenced || method.kind() == ServiceMethod.Kind.READ))) {
+            } else if (method.isLinked() && !rollback) {
                 refuse(method, "was removed, but the deployed version uses it; first deploy one that does not");
             }
         }
@@ -127,10 +122,6 @@ final class Upgrade {
         refuse(caller, call + "the outcome is unreadable", unreadable(ServiceMethod::reply, caller, callee));
     }
 
-    private List<String> unreadable(KeyCodec reader, KeyCodec writer) {
-        return fenced ? reader.conflictsWith(writer) : reader.cannotRead(writer);
-    }
-
     private List<String> unreadable(Function<ServiceMethod, Codec> part, ServiceMethod writer, ServiceMethod reader) {
         Codec reading = part.apply(reader);
         Codec writing = part.apply(writer);
@@ -143,7 +134,7 @@ final class Upgrade {
                 reader.service().program(),
                 reader.value(),
                 writer.value(),
-                rollback && fenced
+                rollback
                         ? Evolution.retypings(reader.value(), writer.value())
                         : reader.value().conflictsWith(writer.value()));
     }
@@ -151,11 +142,6 @@ final class Upgrade {
     private List<String> unreadable(Program program, Codec reader, Codec writer, List<String> conflicts) {
         if (!conflicts.isEmpty()) {
             return conflicts;
-        }
-        if (!fenced && !reader.cannotRead(writer).isEmpty()) {
-            return reader.cannotRead(writer).stream()
-                    .map(reason -> reason + ", or is new; first run `stillframe upgrade`")
-                    .toList();
         }
         try {
             return program.metered(
@@ -177,7 +163,7 @@ final class Upgrade {
             return old == null && next == null;
         }
         return old.component().equals(next.component())
-                && unreadable(next.codec(), old.codec()).isEmpty();
+                && next.codec().conflictsWith(old.codec()).isEmpty();
     }
 
     private void refuse(Object what, String problem, List<String> causes) {

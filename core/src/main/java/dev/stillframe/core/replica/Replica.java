@@ -6,7 +6,6 @@ import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.PastReleases;
@@ -250,12 +249,7 @@ public final class Replica {
             return;
         }
         node.timers().refresh();
-        if (node.topology().version() >= Version.THIRD) {
-            outfitter.equip(group, done);
-        } else {
-            new Deployer(node, protocols.submissions, protocols.tokens)
-                    .equip(group, voter().ledger.certified().state(), done);
-        }
+        outfitter.equip(group, done);
     }
 
     /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */

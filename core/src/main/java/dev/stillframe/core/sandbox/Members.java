@@ -28,15 +28,9 @@ final class Members {
 
     private final Classes classes;
     private final Map<String, Treatment> known = new HashMap<>();
-    private boolean usesNewer;
 
     Members(Classes classes) {
         this.classes = classes;
-    }
-
-    /** Whether it has been asked about a member that release 0.2.0 refuses. */
-    boolean usesNewer() {
-        return usesNewer;
     }
 
     Treatment of(MethodInsnNode call) {
@@ -76,11 +70,9 @@ final class Members {
                 && (listed
                         || SKELETONS.contains(start)
                         || classes.ancestry(start).contains("java/lang/Throwable"));
-        boolean pastVector = false;
         for (String type : inherits ? classes.ancestry(start) : List.of(start)) {
             // A stack has the members of any list, though the class between them is refused.
             if (start.equals("java/util/Stack") && type.equals("java/util/Vector")) {
-                pastVector = true;
                 continue;
             }
             if (declares(type, name, descriptor)) {
@@ -88,10 +80,6 @@ final class Members {
             }
             Treatment treatment = AllowList.RULES.find(type, name, descriptor, () -> covers(type, name, descriptor));
             if (treatment != null) {
-                usesNewer |= !listed
-                        || pastVector
-                        || (own && treatment instanceof Treatment.Replaced)
-                        || NewerClasses.include(type, name, descriptor);
                 return treatment;
             }
         }

@@ -23,11 +23,6 @@ final class Rewriter {
         this.members = new Members(classes);
     }
 
-    /** After {@link #rewrite}: whether the classes use members that release 0.2.0 refuses. */
-    boolean usesNewerMembers() {
-        return members.usesNewer();
-    }
-
     /** The class files to load, by internal name. They mean nothing if there were problems. */
     Map<String, byte[]> rewrite() {
         Map<String, byte[]> files = new HashMap<>();

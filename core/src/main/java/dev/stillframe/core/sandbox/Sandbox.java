@@ -46,7 +46,6 @@ public final class Sandbox {
     private final Map<String, Set<String>> recipes;
     private final Set<String> keepersOfTimerIds;
     private final long codeBytes;
-    private final boolean usesNewerClasses;
 
     private Sandbox(
             SandboxLoader loader,
@@ -55,15 +54,13 @@ public final class Sandbox {
             Map<String, Boolean> constructing,
             Map<String, Set<String>> recipes,
             Map<String, List<KeyedLookups.Lookup>> lookups,
-            Set<String> keepersOfTimerIds,
-            boolean usesNewerClasses)
+            Set<String> keepersOfTimerIds)
             throws ReflectiveOperationException {
         this.constructing = constructing;
         this.recipes = recipes;
         this.lookups = lookups;
         this.keepersOfTimerIds = keepersOfTimerIds;
         this.codeBytes = loader.fileBytes() * LOADED_BYTES_PER_BYTE;
-        this.usesNewerClasses = usesNewerClasses;
         this.loader = loader;
         this.links = links;
         for (ClassNode type : reached.all()) {
@@ -104,11 +101,7 @@ public final class Sandbox {
                     constructing,
                     recipes,
                     lookups,
-                    keepersOfTimerIds,
-                    rewriter.usesNewerMembers()
-                            || files.entrySet().stream()
-                                    .anyMatch(file -> reached.get(file.getKey()) != null
-                                            && NewerClasses.areNamedIn(file.getValue())));
+                    keepersOfTimerIds);
         } catch (ReflectiveOperationException | LinkageError e) {
             problems.add("the jar", "cannot be loaded: " + e);
             return null;
@@ -159,11 +152,6 @@ public final class Sandbox {
     /** An estimate of the memory that the classes take. */
     public long codeBytes() {
         return codeBytes;
-    }
-
-    /** Whether it uses classes of the JDK that release 0.2.0 refuses. */
-    public boolean usesNewerClasses() {
-        return usesNewerClasses;
     }
 
     public List<Link> links() {

@@ -83,7 +83,7 @@ class AlteredShardKeysTest {
                 .replace("ORDER", body)
                 .replace("TENANT", "");
 
-        assertThat(Program.load(TestJars.compile(wider), 1).incompatibilities(load("ORDER", body), false, true))
+        assertThat(Program.load(TestJars.compile(wider), 1).incompatibilities(load("ORDER", body), false))
                 .isEmpty();
     }
 
@@ -126,9 +126,9 @@ class AlteredShardKeysTest {
             throws InvalidApplication {
         Program deployed = keyedByPart(body, types.formatted(before));
 
-        assertThat(keyedByPart(body, types.formatted(before)).incompatibilities(deployed, false, true))
+        assertThat(keyedByPart(body, types.formatted(before)).incompatibilities(deployed, false))
                 .isEmpty();
-        assertThat(keyedByPart(body, types.formatted(after)).incompatibilities(deployed, false, true))
+        assertThat(keyedByPart(body, types.formatted(after)).incompatibilities(deployed, false))
                 .hasSize(2)
                 .allMatch(obstacle -> obstacle.contains("has a constructor that makes another shard key"));
     }
@@ -146,7 +146,7 @@ class AlteredShardKeysTest {
             """)
     void whatItIsNotMadeOfMay(String body, String types, String before, String after) throws InvalidApplication {
         assertThat(keyedByPart(body, types.formatted(after))
-                        .incompatibilities(keyedByPart(body, types.formatted(before)), false, true))
+                        .incompatibilities(keyedByPart(body, types.formatted(before)), false))
                 .isEmpty();
     }
 
@@ -171,7 +171,7 @@ class AlteredShardKeysTest {
                 Program.load(TestJars.compile(source.replace("%s", before).replace("KEY", key)), 1);
         Program next = Program.load(TestJars.compile(source.replace("%s", after).replace("KEY", key)), 1);
 
-        assertThat(next.incompatibilities(deployed, false, true))
+        assertThat(next.incompatibilities(deployed, false))
                 .singleElement()
                 .asString()
                 .contains("makes another shard key");
@@ -188,7 +188,7 @@ class AlteredShardKeysTest {
                 """;
         Program deployed = Program.load(TestJars.compile(source.formatted(before)), 1);
 
-        assertThat(Program.load(TestJars.compile(source.formatted(after)), 1).incompatibilities(deployed, false, true))
+        assertThat(Program.load(TestJars.compile(source.formatted(after)), 1).incompatibilities(deployed, false))
                 .hasSize(obstacles);
     }
 
@@ -202,7 +202,7 @@ class AlteredShardKeysTest {
                 """;
         Program renamed = Program.load(TestJars.compile(source.replace("Note", "Memo")), 1);
 
-        assertThat(renamed.incompatibilities(Program.load(TestJars.compile(source), 1), false, true))
+        assertThat(renamed.incompatibilities(Program.load(TestJars.compile(source), 1), false))
                 .isEmpty();
     }
 
@@ -217,7 +217,7 @@ class AlteredShardKeysTest {
     }
 
     private static List<String> obstacles(String where, String before, String after) throws InvalidApplication {
-        return load(where, after).incompatibilities(load(where, before), false, true);
+        return load(where, after).incompatibilities(load(where, before), false);
     }
 
     private static Program load(String where, String body) throws InvalidApplication {

@@ -46,6 +46,6 @@ class LocalReadsTest {
         String source = SOURCE.formatted(shards, update, other);
         byte[] old = TestJars.compile(source.replace("RESULT", "Integer"));
         byte[] running = TestJars.compile(source.replace("RESULT", "Long"));
-        return Program.load(old, 1).obstaclesToReturn(old, Program.load(running, 1), running, true);
+        return Program.load(old, 1).obstaclesToReturn(old, Program.load(running, 1), running);
     }
 }

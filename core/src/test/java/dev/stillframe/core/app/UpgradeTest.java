@@ -45,8 +45,8 @@ class UpgradeTest {
             """)
     void aSafeChangeCanBeDeployedAndRolledBack(String before, String after) throws InvalidApplication {
         Program next = changed(before, after);
-        assertThat(next.incompatibilities(deployed, false, true)).isEmpty();
-        assertThat(deployed.incompatibilities(next, true, true)).isEmpty();
+        assertThat(next.incompatibilities(deployed, false)).isEmpty();
+        assertThat(deployed.incompatibilities(next, true)).isEmpty();
     }
 
     @ParameterizedTest
@@ -65,34 +65,29 @@ class UpgradeTest {
             int rate                          | long rate                         | tax.rate: when the deployed version calls the other, the result
             """)
     void anUnsafeChangeIsExplained(String before, String after, String reason) throws InvalidApplication {
-        List<String> reasons = changed(before, after).incompatibilities(deployed, false, true);
+        List<String> reasons = changed(before, after).incompatibilities(deployed, false);
         assertThat(reasons).anyMatch(found -> found.startsWith(reason));
     }
 
     @Test
     void aServiceCanBeAddedAtTheEnd() throws InvalidApplication {
-        assertThat(deployed.incompatibilities(changed(", Spare.class", ""), false, true))
+        assertThat(deployed.incompatibilities(changed(", Spare.class", ""), false))
                 .isEmpty();
     }
 
     @Test
     void aRollbackMayRemoveAServiceAndAReadThatOthersCall() throws InvalidApplication {
-        assertThat(changed(", Spare.class", "").incompatibilities(deployed, true, true))
+        assertThat(changed(", Spare.class", "").incompatibilities(deployed, true))
                 .isEmpty();
-        assertThat(changed("rate", "levy").incompatibilities(deployed, true, true))
-                .isEmpty();
+        assertThat(changed("rate", "levy").incompatibilities(deployed, true)).isEmpty();
     }
 
     @Test
-    void onlyARollbackBehindAFenceMayRemoveAHandlerOfAServiceThatStays() throws InvalidApplication {
+    void onlyARollbackMayRemoveAHandlerOfAServiceThatStays() throws InvalidApplication {
         Program sending = changed("// more", "public static void again(Update cx, int n) { cx.send(Tax::again, n); }");
 
-        assertThat(deployed.incompatibilities(sending, true, true)).isEmpty();
-        assertThat(deployed.incompatibilities(sending, false, true)).hasSize(1);
-        assertThat(deployed.incompatibilities(sending, true, false))
-                .singleElement()
-                .asString()
-                .startsWith("tax.again: was removed");
+        assertThat(deployed.incompatibilities(sending, true)).isEmpty();
+        assertThat(deployed.incompatibilities(sending, false)).hasSize(1);
     }
 
     @Test
@@ -107,7 +102,7 @@ class UpgradeTest {
 
     @Test
     void theSpreadCannotChange() throws InvalidApplication {
-        assertThat(Program.load(TestJars.compile(SHOP), 2).incompatibilities(deployed, false, true))
+        assertThat(Program.load(TestJars.compile(SHOP), 2).incompatibilities(deployed, false))
                 .containsExactly("prices: would go from 2 to 4 shards, but rows cannot move");
     }
 

@@ -9,7 +9,6 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
@@ -58,16 +57,6 @@ class UnloadableApplicationTest {
 
         assertThat(deploy(large)).contains("\"version\"");
         assertThat(visit()).contains("\"result\":2");
-    }
-
-    @Test
-    void butNotWhileNodesOfTheLastReleaseMayHaveToLoadIt() throws IOException {
-        alone = new Topology(0, Version.THIRD - 1, 1, 1, 1, alone.seats());
-        byte[] large = restartAfterAccepting(DEAR_CONSTANTS);
-        host.runUntil(replica, replica::isReady);
-        assertThat(deploy(TestJars.compile(SHOP))).contains("\"version\"");
-
-        assertThat(deploy(large)).contains("ran out of allocation", "stillframe upgrade");
     }
 
     @Test

@@ -40,7 +40,6 @@ class EverydayCallsTest {
         Program program = load(body);
 
         assertThat(new FakeContext(program).run("run", null)).isEqualTo(answer);
-        assertThat(program.usesNewerClasses()).isTrue();
     }
 
     /** A change here would make replicas of two releases differ. */

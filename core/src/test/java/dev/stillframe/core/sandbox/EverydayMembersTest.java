@@ -45,7 +45,6 @@ class EverydayMembersTest {
         Program program = load(body);
 
         assertThat(new FakeContext(program).run("run", null)).isEqualTo(answer);
-        assertThat(program.usesNewerClasses()).isTrue();
     }
 
     @ParameterizedTest

@@ -15,14 +15,6 @@ final class DeploymentBugs {
                     "equippingANewGroupNeverUndoesALaterDeployment"),
             new ScriptedBug(
                     new PlantedBug(
-                            "A new group with no applications denies a service",
-                            "group/catalog/Catalog.java",
-                            "&& !founded &&",
-                            "&& founded &&"),
-                    "GrowingTest",
-                    "aNewGroupWithNoApplicationsDeniesNoServiceBeforeTheUpgradeEither"),
-            new ScriptedBug(
-                    new PlantedBug(
                             "An update may put the rows of other keys in its shard",
                             "app/RowOwner.java",
                             "updateKeyHash.getAsLong() == hashOf(key)",

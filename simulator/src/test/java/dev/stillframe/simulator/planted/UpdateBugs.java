@@ -54,7 +54,7 @@ final class UpdateBugs {
                     new PlantedBug(
                             "Keys are matched by short hashes for ever",
                             "updates/block/BlockRun.java",
-                            "salt == Fingerprint.UNSALTED && regime.version() >= Version.THIRD",
+                            "salt == Fingerprint.UNSALTED",
                             "stamp < 0"),
                     "IdempotencyKeysTest",
                     "aCallThatWasChosenToCollideIsRefused"),
@@ -175,14 +175,6 @@ final class UpdateBugs {
                             "refused = false"),
                     "EvolvingTypesTest",
                     "aRefusedDeploymentLeavesNoFenceInAnyGroup"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "A row that was unreadable before keeps out a fix",
-                            "updates/lead/StoredDataCheck.java",
-                            "old == null || whyUnreadable(read, old) == null",
-                            "reason != null"),
-                    "StoredDataTest",
-                    "aRowThatIsUnreadableAlreadyKeepsOutNoFix"),
             new ScriptedBug(
                     new PlantedBug(
                             "An update does not wait to hear that its reads are in order",

@@ -3,10 +3,8 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.updates.submit.Command;
@@ -131,37 +129,6 @@ class DroppedServiceTest {
         assertThat(stage.await(stage.startDrop("points")).code()).isEqualTo("ok");
 
         assertItReturnsEmpty();
-    }
-
-    @Test
-    void aGroupThatNeverKnewTheServiceDropsItsTimersToo() {
-        var old = new Topology(0, Version.FIRST, 2, 3, 3, new Topology(2, 3).seats());
-        stage = new Stage(FIRST, old, Limits.DEFAULTS, 256 << 20, 1);
-        stage.cluster.foundGroupsFrom(stage.cluster.awaitLeader(0));
-        stage.cluster.deploy(SECOND, 1);
-        stage.update(0, "orders.plan", 3).result();
-        stage.cluster.deploy(FIRST, 1);
-        stage.cluster.begin(NextEpoch.addGroups(old, 1)).forEach(Machine::start);
-        stage.cluster.machines().forEach(machine -> machine.hear(stage.cluster.topology()));
-        stage.cluster.awaitReady();
-        stage.cluster.begin(NextEpoch.upgrade(stage.cluster.topology()));
-        stage.cluster.machines().forEach(machine -> machine.hear(stage.cluster.topology()));
-        stage.runFor(1_000);
-        stage.administer(0, 0, new Command.MoveShard("orders", 2)).body();
-        stage.runFor(15_000);
-
-        assertThat(stage.await(stage.startDrop("points")).code()).isEqualTo("ok");
-
-        assertItReturnsEmpty();
-    }
-
-    @Test
-    void nothingIsDroppedBeforeTheClusterIsUpgraded() {
-        var old = new Topology(0, Version.FIRST, 2, 3, 3, new Topology(2, 3).seats());
-        stage = new Stage(FIRST, old, Limits.DEFAULTS, 256 << 20, 1);
-        leaveTimers(1);
-
-        assertThat(stage.await(stage.startDrop("points")).message()).contains("stillframe upgrade");
     }
 
     @Test

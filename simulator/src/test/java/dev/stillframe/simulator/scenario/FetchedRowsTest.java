@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
@@ -143,18 +141,6 @@ class FetchedRowsTest {
 
         assertThat(stage.cluster.machine(NODE).replica().counters().get(Counter.FETCHES_RETRIED))
                 .isBetween(100L, 2_000L);
-    }
-
-    @Test
-    void aRowCountsAgainstTheBudgetWhereverItCameFromAndThoughItCannotBeDecoded() {
-        // Only under cluster version 2 can such a row be stored.
-        var old = new Topology(0, Version.FIRST, 5, 3, 3, new Topology(5, 3).seats());
-        var spoilt = new Stage(JAR, old, LIMITS, 256 << 20, 1);
-        spoilt.update(0, "items.spoil", 1).result();
-
-        for (int node : new int[] {0, 3, NODE}) {
-            spoilt.repeat(node, "items.sniff", 1, "over_budget");
-        }
     }
 
     private void teach() {

@@ -6,7 +6,6 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
@@ -114,19 +113,6 @@ class GrowingTest {
         late.runFor(5_000);
         assertThat(late.update(3, "counts.add", 0).code()).isEqualTo("ok");
         assertThat(late.update(3, "nobody.add", 0).code()).isEqualTo("not_found");
-    }
-
-    @Test
-    void aNewGroupWithNoApplicationsDeniesNoServiceBeforeTheUpgradeEither() {
-        var second = new Topology(0, Version.FIRST, 1, 3, 3, new Topology(1, 3).seats());
-        var young = new SimulatedCluster(second, Limits.DEFAULTS, 64 << 20, 1);
-        young.machines().forEach(Machine::start);
-        young.awaitReady();
-        young.foundGroupsFrom(young.machine(0));
-        young.deploy(JAR, 1);
-        addGroupThatTheFirstLeaderCannotReach(young);
-
-        assertThat(new Stage(young).update(3, "counts.add", 0).code()).isEqualTo("unavailable");
     }
 
     @Test

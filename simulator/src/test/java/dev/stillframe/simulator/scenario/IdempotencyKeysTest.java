@@ -6,9 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.NextEpoch;
-import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
@@ -95,24 +92,6 @@ class IdempotencyKeysTest {
     }
 
     @Test
-    void aKeyOfClusterVersionTwoOutlastsTheUpgrade() {
-        var old = new Topology(0, Version.FIRST, 1, 3, 3, new Topology(1, 3).seats());
-        stage = new Stage(JAR, old, Limits.DEFAULTS, HEAP_BYTES, 1);
-        assertThat(outcome(call("app", "add", 1, "old"))).isEqualTo("1");
-
-        Topology upgraded = NextEpoch.upgrade(old);
-        stage.cluster.begin(upgraded);
-        stage.cluster.machines().forEach(machine -> machine.hear(upgraded));
-        stage.runFor(500);
-
-        assertThat(outcome(call("app", "add", 1, "new"))).isEqualTo("2");
-        assertThat(outcome(call("app", "add", " 1", "old"))).isEqualTo("1");
-        assertThat(outcome(call("app", "add", " 1", "new"))).isEqualTo("2");
-        assertThat(outcome(call("app", "add", 2, "old"))).isEqualTo("bad_request");
-        stage.assertUnharmed();
-    }
-
-    @Test
     void aServiceThatFillsItsShareCanStillDeleteAndLeavesRoomForTheOthers() {
         stage = new Stage(JAR, 1, SMALL_ROOM, HEAP_BYTES, 1);
         assertThat(outcome(call("app", "add", -1, "first"))).isEqualTo("1");
@@ -164,62 +143,6 @@ class IdempotencyKeysTest {
         stage.runFor(14_000);
         assertThat(keyBytes()).isZero();
         stage.assertUnharmed();
-    }
-
-    @Test
-    void aSplitIsRefusedWhileTheCopiesOfOldKeysWouldNotFit() {
-        byte[] jar = TestJars.compile("""
-                @Application(name = "bank", services = Accounts.class) class Bank {}
-                @Service(name = "accounts", shards = 2) class Accounts {
-                    @Exposed public static long add(Update cx, @ShardKey String name) { return cx.newId(); }
-                }
-                """);
-        var old = new Topology(0, Version.FIRST, 1, 3, 3, new Topology(1, 3).seats());
-        stage = new Stage(jar, old, SMALL_ROOM.with(Limit.IDEMPOTENCY_MS, 20_000), HEAP_BYTES, 1);
-        List<String> ids = addToEveryAccount();
-        Topology upgraded = NextEpoch.upgrade(old);
-        stage.cluster.begin(upgraded);
-        stage.cluster.machines().forEach(machine -> machine.hear(upgraded));
-        stage.runFor(500);
-
-        assertThat(shardsAfterASplitInto(32)).isEqualTo(2);
-        assertThat(addWithOneKey("'another'")).containsOnlyDigits();
-        assertThat(shardsAfterASplitInto(4)).isEqualTo(4);
-        assertThat(addToEveryAccount()).isEqualTo(ids);
-        stage.runFor(20_000);
-        assertThat(shardsAfterASplitInto(32)).isEqualTo(32);
-    }
-
-    @Test
-    void soIsAMerge() {
-        byte[] jar = TestJars.compile("""
-                @Application(name = "bank", services = Accounts.class) class Bank {}
-                @Service(name = "accounts", shards = 2) class Accounts {
-                    @Exposed public static long add(Update cx, @ShardKey String name) { return cx.newId(); }
-                }
-                """);
-        var old = new Topology(0, Version.FIRST, 1, 3, 3, new Topology(1, 3).seats());
-        stage = new Stage(jar, old, SMALL_ROOM.with(Limit.IDEMPOTENCY_MS, 20_000), HEAP_BYTES, 1);
-        List<String> ids = addToEveryAccount();
-        Topology upgraded = NextEpoch.upgrade(old);
-        stage.cluster.begin(upgraded);
-        stage.cluster.machines().forEach(machine -> machine.hear(upgraded));
-        stage.runFor(500);
-        assertThat(shardsAfterASplitInto(6)).isEqualTo(6);
-
-        int shards = shardsAfterASplitInto(1);
-
-        assertThat(addWithOneKey("'another'")).containsOnlyDigits();
-        assertThat(shards).isEqualTo(6);
-        assertThat(addToEveryAccount()).isEqualTo(ids);
-        stage.runFor(20_000);
-        assertThat(shardsAfterASplitInto(1)).isEqualTo(1);
-    }
-
-    private int shardsAfterASplitInto(int shards) {
-        stage.administer(0, 0, new Command.ReshardService("accounts", shards));
-        stage.runFor(5_000);
-        return stage.cluster.machine(0).replica().catalog().service("accounts").size();
     }
 
     @Test

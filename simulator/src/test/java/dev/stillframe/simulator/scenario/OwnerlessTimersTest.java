@@ -3,10 +3,6 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.NextEpoch;
-import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import java.util.List;
@@ -55,18 +51,5 @@ class OwnerlessTimersTest {
         stage.update(0, "bills-0.sweep", false).result();
 
         assertThat(RowOwnerTest.split(stage)).contains("set with no shard key");
-    }
-
-    @Test
-    void norWhileItHasATimerOfTheLastRelease() {
-        var old = new Topology(0, Version.FIRST, 2, 3, 3, new Topology(2, 3).seats());
-        var stage = new Stage(JAR, old, Limits.DEFAULTS, 256 << 20, 1);
-        stage.update(0, "bills.remind", 7).result();
-        Topology upgraded = NextEpoch.upgrade(old);
-        stage.cluster.begin(upgraded);
-        stage.cluster.machines().forEach(machine -> machine.hear(upgraded));
-        stage.runFor(1_000);
-
-        assertThat(RowOwnerTest.split(stage)).contains("timers from before `stillframe upgrade`");
     }
 }

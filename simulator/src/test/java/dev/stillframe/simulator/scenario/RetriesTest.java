@@ -3,10 +3,6 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.NextEpoch;
-import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
@@ -100,30 +96,6 @@ class RetriesTest {
         assertThat(callTheNewVersion("other")).containsExactly("bad_request", "bad_request", "not_found", "not_found");
         assertThat(outcome("accounts.pay", " " + payment(0, 500), "first 0")).isEqualTo("outcome_unknown");
         assertThat(stage.read(0, "accounts.balance", 0).outcome()).isEqualTo("500");
-    }
-
-    @Test
-    void norIsOneDeniedThatRanBeforeTheClusterWasUpgraded() {
-        var old = new Topology(0, Version.FIRST, 2, 3, 3, new Topology(2, 3).seats());
-        byte[] strict = undeclared(100);
-        stage = new Stage(strict, old, Limits.DEFAULTS, 256 << 20, 1);
-        stage.cluster.deploy(undeclared(1_000), 1);
-        IntStream.range(0, 8)
-                .forEach(id -> assertThat(outcome("accounts.pay", payment(id, 500), "k" + id))
-                        .isEqualTo("500"));
-        stage.cluster.begin(NextEpoch.upgrade(stage.cluster.topology()));
-        stage.cluster.machines().forEach(machine -> machine.hear(stage.cluster.topology()));
-        stage.runFor(1_000);
-        stage.cluster.deploy(strict, 1);
-
-        assertThat(IntStream.range(0, 8))
-                .map(id -> outcome("accounts.pay", payment(id, 500), "k" + id))
-                .containsOnly("500");
-        assertThat(outcome("accounts.pay", " " + payment(1, 500), "k1")).isEqualTo("outcome_unknown");
-    }
-
-    private static byte[] undeclared(int mostCents) {
-        return TestJars.compile(SOURCE.formatted("Points.class", mostCents, "").replace(".shardedByKey()", ""));
     }
 
     @Test

@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
 import java.util.List;
@@ -148,14 +145,6 @@ class RowOwnerTest {
         assertThat(inBothShards(stage, "clear", "'stray'")).containsOnly("ok");
         stage.runFor(11_000);
         assertThat(split(stage)).isEqualTo("done");
-    }
-
-    @Test
-    void aDeclarationWaitsUntilNoNodeCanGoBackToTheLastRelease() {
-        var old = new Topology(0, Version.FIRST, 1, 3, 3, new Topology(1, 3).seats());
-        var stage = new Stage(SILENT, old, Limits.DEFAULTS, 256 << 20, 1);
-
-        assertThatThrownBy(() -> stage.cluster.deploy(BY_TENANT, 1)).hasMessageContaining("stillframe upgrade");
     }
 
     private static byte[] jar(String bills, String counter) {

@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.simulator.Machine;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
-/** No row gets in between a deployment's check and its end, under any cluster version. */
+/** No row gets in between a deployment's check and its end. */
 class StaleVerdictTest {
     private static final String SOURCE = """
             record Order(int id) { /*2 Order { if (id < 0) throw new Rejected("no"); } 2*/ }
@@ -26,12 +24,11 @@ class StaleVerdictTest {
             TestJars.compile(SOURCE.replace("/*2", "").replace("2*/", ""));
 
     /** Some of these pauses fall into the check, whose verdict then comes too late for its deployment. */
-    @ParameterizedTest
-    @ValueSource(ints = {Version.FIRST, Version.THIRD})
-    void aVerdictThatCameTooLateAdmitsNoLaterDeployment(int version) {
+    @Test
+    void aVerdictThatCameTooLateAdmitsNoLaterDeployment() {
         int refusals = 0;
         for (int millis = 0; millis < 90; millis += 6) {
-            Stage stage = stage(version, 1);
+            Stage stage = stage(1);
             Machine only = stage.cluster.machine(0);
             stage.cluster.submitDeployment(0, STRICT, 1, _ -> {});
             stage.runFor(millis);
@@ -50,10 +47,9 @@ class StaleVerdictTest {
         assertThat(refusals).isPositive();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Version.FIRST, Version.THIRD})
-    void aGroupThatWaitsForAnotherStoresNothingThatTheNewVersionCannotRead(int version) {
-        Stage stage = stage(version, 2);
+    @Test
+    void aGroupThatWaitsForAnotherStoresNothingThatTheNewVersionCannotRead() {
+        Stage stage = stage(2);
         stage.cluster.group(1).forEach(Machine::pause);
         stage.cluster.submitDeployment(0, STRICT, 1, _ -> {});
         stage.runFor(3_000);
@@ -62,8 +58,8 @@ class StaleVerdictTest {
         stage.update(0, "orders.put", "{'id':1}").result();
     }
 
-    private static Stage stage(int version, int groups) {
-        var topology = new Topology(0, version, groups, 1, 1, new Topology(groups, 1).seats());
+    private static Stage stage(int groups) {
+        var topology = new Topology(groups, 1);
         return new Stage(LAX, topology, Limits.DEFAULTS, 64 << 20, 1);
     }
 }

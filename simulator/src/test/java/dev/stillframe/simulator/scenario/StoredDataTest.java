@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.call.Failure;
 import org.junit.jupiter.api.Test;
 
@@ -64,20 +61,6 @@ class StoredDataTest {
                 "record User(int id, Tier tier, int age) { User { if (age < 18) throw new Rejected(\"no\"); } }";
 
         assertThat(refusalOf(shop(required + "enum Tier { GOLD }"))).contains("refuses a value without [age]");
-    }
-
-    @Test
-    void aRowThatIsUnreadableAlreadyKeepsOutNoFix() {
-        String fickle =
-                "record User(int id, Tier tier, int age) { User { if (age == 3) throw new Rejected(\"no\"); age++; } }";
-        String spoil = "@Exposed public static void spoil(Update cx) { put(cx, new User(2, null, 2)); }";
-        // Only under cluster version 2 can such a row be stored.
-        var old = new Topology(0, Version.FIRST, 2, 3, 3, new Topology(2, 3).seats());
-        var spoilt = new Stage(shop(fickle + spoil + "enum Tier { GOLD }"), old, Limits.DEFAULTS, 256 << 20, 1);
-        spoilt.update(0, "users-0.spoil", "{}").result();
-
-        spoilt.cluster.deploy(shop(fickle.replace("age++;", "") + "enum Tier { GOLD }"), 1);
-        spoilt.assertUnharmed();
     }
 
     @Test

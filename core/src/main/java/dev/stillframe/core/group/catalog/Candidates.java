@@ -68,17 +68,9 @@ public final class Candidates {
         store(state, List.of());
     }
 
-    /**
-     * Forgets a release that is activated, and those of its application whose deployments seem to have ended.
-     *
-     * @param reserved whether it held the group, so that any other must begin again
-     */
-    public static void activated(WritableRows state, Release release, long stamp, boolean reserved) {
-        remove(
-                state,
-                other -> other.release().equals(release)
-                        || (other.release().application().equals(release.application())
-                                && (reserved || !other.isFencedAt(stamp))));
+    /** Forgets a release that is activated, and the others of its application. It held the group, so they must begin again. */
+    public static void activated(WritableRows state, Release release) {
+        remove(state, other -> other.release().application().equals(release.application()));
     }
 
     private static void remove(WritableRows state, Predicate<Candidate> which) {

@@ -3,7 +3,6 @@ package dev.stillframe.core.group.catalog;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TypeHistory;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
@@ -24,19 +23,18 @@ public final class PastTypes {
     private PastTypes() {}
 
     /** Notes a release that is being replaced, and the {@link Offers} that were made while it ran. */
-    public static void note(WritableRows state, Program retired, long clusterVersion) {
+    public static void note(WritableRows state, Program retired) {
         SortedSet<String> services = new TreeSet<>();
         retired.services().forEach(service -> services.add(service.name()));
         List<Offers.Offer> offers = Offers.of(state, retired.name());
         offers.forEach(offer -> services.addAll(offer.types().keySet()));
-        services.forEach(service -> note(state, retired, service, offers, clusterVersion));
+        services.forEach(service -> note(state, retired, service, offers));
     }
 
-    static void note(
-            WritableRows state, Program retired, String service, List<Offers.Offer> offers, long clusterVersion) {
+    static void note(WritableRows state, Program retired, String service, List<Offers.Offer> offers) {
         byte[] key = keyOf(service);
         byte[] row = of(state, retired.name(), service, retired, offers)
-                .write(new Encoder().bool(clusterVersion >= Version.THIRD))
+                .write(new Encoder().bool(true))
                 .toBytes();
         if (!Arrays.equals(row, state.get(key))) {
             state.put(key, row);

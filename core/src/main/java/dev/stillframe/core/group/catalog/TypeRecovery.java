@@ -35,7 +35,7 @@ public final class TypeRecovery {
     }
 
     /** Goes on with the search before a release is deployed, and returns whether it is over. {@code wrote} hears if the state must be kept. */
-    public boolean advance(WritableRows state, Release next, long clusterVersion, Runnable wrote) {
+    public boolean advance(WritableRows state, Release next, Runnable wrote) {
         if (inDoubt == null) {
             Placement code = load.apply(next);
             if (code == null) {
@@ -70,7 +70,7 @@ public final class TypeRecovery {
                 unrecorded.stream()
                         .filter(service -> program.service(service) != null)
                         .forEach(service -> {
-                            PastTypes.note(state, program, service, List.of(), clusterVersion);
+                            PastTypes.note(state, program, service, List.of());
                             recovered.add(service);
                         });
                 LeftKeys.note(state, code.with(Homes.of(state)), unnoted);

@@ -5,7 +5,6 @@ import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.base.wire.Sha256;
@@ -207,7 +206,7 @@ public final class BlockRun {
 
     /** Runs an update on the state so far, and changes nothing. */
     public Execution execute(Task task, long time, Answers answers, Limits limits) {
-        return new UpdateRun(task, new Transaction(draft, ids), answers, time, settings, limits, regime)
+        return new UpdateRun(task, new Transaction(draft, ids), answers, time, settings, limits)
                 .run()
                 .keyedBy(task.shardKeyHash());
     }
@@ -217,7 +216,7 @@ public final class BlockRun {
         Iterator<Result> answers = item.inputs().answers().iterator();
         try {
             return execute(
-                    Task.of(item, catalog, REPLAY_LIMITS, regime()),
+                    Task.of(item, catalog, REPLAY_LIMITS),
                     item.inputs().time(),
                     _ -> answers.hasNext() ? answers.next() : null,
                     REPLAY_LIMITS);
@@ -251,7 +250,7 @@ public final class BlockRun {
             case Item.Disown disown -> receipts.disown(disown.key());
             case Item.Prune prune -> prune.channel().prune(draft, prune.upTo());
             case Item.Install install -> {
-                Jars.store(draft, install.release(), install.jar(), regime.version() >= Version.THIRD);
+                Jars.store(draft, install.release(), install.jar(), opening.format() > 1);
                 addedBytes += install.jar().length;
                 Item.write(new Item.Install(install.release(), new byte[0]), shown);
             }
@@ -325,7 +324,7 @@ public final class BlockRun {
 
     /** What this block would know a keyed update by. {@code argument} is the request's, as its codec stores it. */
     public Identity.Key identityOf(String key, Request request, byte[] argument) {
-        if (salt == Fingerprint.UNSALTED && regime.version() >= Version.THIRD) {
+        if (salt == Fingerprint.UNSALTED) {
             salt = Fingerprint.saltOf(settings.signingKey(), stamp);
         }
         return new Identity.Key(

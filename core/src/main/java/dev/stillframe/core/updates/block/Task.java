@@ -6,11 +6,10 @@ import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
-import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.work.Subject;
 import dev.stillframe.core.runtime.call.Code;
@@ -39,7 +38,7 @@ public record Task(
     public interface Maker {
         Subject subject();
 
-        Task make(Catalog catalog, Limits limits, Regime regime) throws Refusal;
+        Task make(Catalog catalog, Limits limits) throws Refusal;
 
         default @Nullable Message message() {
             return null;
@@ -48,8 +47,8 @@ public record Task(
 
     private record CallMaker(Subject subject, String caller) implements Maker {
         @Override
-        public Task make(Catalog catalog, Limits limits, Regime regime) throws Refusal {
-            return of(subject.shard(), subject.method(), subject.argument(), caller, catalog, limits, regime);
+        public Task make(Catalog catalog, Limits limits) throws Refusal {
+            return of(subject.shard(), subject.method(), subject.argument(), caller, catalog, limits);
         }
     }
 
@@ -60,8 +59,8 @@ public record Task(
         }
 
         @Override
-        public Task make(Catalog catalog, Limits limits, Regime regime) throws Refusal {
-            return of(message, catalog, limits, regime);
+        public Task make(Catalog catalog, Limits limits) throws Refusal {
+            return of(message, catalog, limits);
         }
     }
 
@@ -80,42 +79,35 @@ public record Task(
                 message.letter().argument());
     }
 
-    static Task of(Item.Update item, Catalog catalog, Limits limits, Regime regime) throws Refusal {
+    static Task of(Item.Update item, Catalog catalog, Limits limits) throws Refusal {
         return switch (item) {
-            case Item.Call call ->
-                of(call.shard(), call.method(), call.argument(), call.caller(), catalog, limits, regime);
-            case Item.Delivery delivery -> of(delivery.message(), catalog, limits, regime);
+            case Item.Call call -> of(call.shard(), call.method(), call.argument(), call.caller(), catalog, limits);
+            case Item.Delivery delivery -> of(delivery.message(), catalog, limits);
         };
     }
 
     /** A client's update. Each run decodes the argument anew, as every replica will. */
     private static Task of(
-            String shardName,
-            String methodName,
-            byte[] argument,
-            String caller,
-            Catalog catalog,
-            Limits limits,
-            Regime regime)
+            String shardName, String methodName, byte[] argument, String caller, Catalog catalog, Limits limits)
             throws Refusal {
         Shard shard = catalog.shard(shardName);
         ServiceMethod method = shard.method(methodName, ServiceMethod.Kind.UPDATE);
         return Arguments.convert(
                 shard,
                 limits,
-                regime.version() < Version.THIRD,
+                Version1.isReplaying(),
                 Code.BAD_REQUEST,
                 () -> decode(shard, method, argument, new Caller.Outside(caller), null));
     }
 
-    private static Task of(Message message, Catalog catalog, Limits limits, Regime regime) throws Refusal {
+    private static Task of(Message message, Catalog catalog, Limits limits) throws Refusal {
         Letter letter = message.letter();
         Shard shard = catalog.shard(message.channel().to());
         ServiceMethod method = shard.method(letter.method(), letter.kind());
         return Arguments.convert(
                 shard,
                 limits,
-                regime.version() < Version.THIRD,
+                Version1.isReplaying(),
                 Code.SERVICE_ERROR,
                 () -> decode(shard, method, letter.argument(), new Caller.Inside(letter.sender()), letter));
     }

@@ -22,13 +22,12 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.UnknownNameException;
+import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
-import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Budget;
@@ -66,7 +65,10 @@ final class UpdateRun extends Run implements Update {
     private final long time;
     private final Topology topology;
     private final Limits limits;
-    private final Regime regime;
+
+    /** Whether it is replayed from a log of commands, and so must pass, and cost, all that it did then. */
+    private final boolean replayed = Version1.isReplaying();
+
     private final long mostAddedBytes;
     private final long mostJsonBytes;
     private final long mostBuiltBytes;
@@ -74,26 +76,17 @@ final class UpdateRun extends Run implements Update {
     private boolean unanswered;
     private long asked;
 
-    UpdateRun(
-            Task task,
-            Transaction transaction,
-            Answers answers,
-            long time,
-            Settings settings,
-            Limits limits,
-            Regime regime) {
+    UpdateRun(Task task, Transaction transaction, Answers answers, long time, Settings settings, Limits limits) {
         super(task.invocation().shard(), task.invocation().method());
         this.task = task;
         this.transaction = transaction;
         transaction.keyedBy(task.shardKeyHash());
-        this.kept = new KeptFields(task, transaction, regime.version() >= Version.THIRD);
-        this.readBack = new ReadBack(
-                shard.program(), Budget.of(limits).allowance().underOlderRules(regime.version() < Version.THIRD));
+        this.kept = new KeptFields(task, transaction, !replayed);
+        this.readBack = new ReadBack(shard.program(), Budget.of(limits).allowance());
         this.answers = answers;
         this.time = time;
         this.topology = settings.topology();
         this.limits = limits;
-        this.regime = regime;
         this.mostBuiltBytes = settings.heapBytes() / 100 * HEAP_PERCENT;
         // A replay's limit on values is so high that its own heap has no say.
         this.mostAddedBytes = Math.max(
@@ -104,10 +97,8 @@ final class UpdateRun extends Run implements Update {
     }
 
     Execution run() {
-        Allowance allowance = Budget.of(limits)
-                .allowance()
-                .withHeap(mostBuiltBytes)
-                .underOlderRules(regime.version() < Version.THIRD);
+        Allowance allowance =
+                Budget.of(limits).allowance().withHeap(mostBuiltBytes).underOlderRules(replayed);
         Result result = null;
         try {
             Object value = method.run(this, task.invocation().argument(), task.outcome(), allowance);
@@ -190,7 +181,7 @@ final class UpdateRun extends Run implements Update {
     }
 
     private boolean isNeverFound(TableType table, Object key) {
-        return regime.version() >= Version.THIRD && table.isNeverFound(key, shard.index(), shard.count());
+        return !replayed && table.isNeverFound(key, shard.index(), shard.count());
     }
 
     private void refuseAsNeverFound(String verb, TableType table) {
@@ -228,8 +219,7 @@ final class UpdateRun extends Run implements Update {
             throw new IllegalArgumentException("a callback must be a method of the sender, "
                     + shard.service().name());
         }
-        // Replicas of 0.2.0 send it, and under cluster version 2 they reproduce the block.
-        if (regime.version() >= Version.THIRD && !back.takesResultOf(target)) {
+        if (!replayed && !back.takesResultOf(target)) {
             throw new IllegalArgumentException(back + " could not read what " + target
                     + " returns: declare the handler's result and the callback's Outcome with the same type");
         }
@@ -260,7 +250,7 @@ final class UpdateRun extends Run implements Update {
                         to.group(),
                         letter,
                         task.shardKeyHash(),
-                        regime.version() < Version.THIRD,
+                        replayed,
                         shard.service().mayMisplaceTimerIds(task.shardKeyHash().isPresent()))
                 .store(transaction);
         transaction.noteTimer(new Transaction.Posting(new Channel(shard.name(), to.name()), to.group(), letter));
@@ -302,11 +292,7 @@ final class UpdateRun extends Run implements Update {
     @Override
     protected Pending<?> start(Shard callee, ServiceMethod read, @Nullable Object argument, boolean byNumber) {
         Question question = new Question(
-                callee.name(),
-                read.name(),
-                encode(read.argument(), argument),
-                callee.count(),
-                byNumber && regime.version() >= Version.THIRD);
+                callee.name(), read.name(), encode(read.argument(), argument), callee.count(), byNumber && !replayed);
         if (++asked > limits.get(Limit.SUB_READS)) {
             refusal = Budget.over(Limit.SUB_READS, limits, path());
         }
@@ -330,8 +316,7 @@ final class UpdateRun extends Run implements Update {
             throw e;
         } catch (Throwable e) {
             proceed();
-            if (regime.version() < Version.THIRD && !(e instanceof UnknownNameException)) {
-                // Earlier releases let the code catch this, and they must reproduce the block.
+            if (replayed && !(e instanceof UnknownNameException)) {
                 throw e;
             }
             refusal = Arguments.ofUnreadableAnswer(read, e);
@@ -389,9 +374,8 @@ final class UpdateRun extends Run implements Update {
         return refusal != null ? known : withinLimit(kept.restore(codec, value, known, replaced));
     }
 
-    /** Under cluster version 2 anything passes, since replicas of 0.2.0 reproduce the block. */
     private void requireReadable(Codec codec, Supplier<@Nullable Object> reading) {
-        String reason = refusal != null || regime.version() < Version.THIRD ? null : readBack.whyNot(codec, reading);
+        String reason = refusal != null || replayed ? null : readBack.whyNot(codec, reading);
         if (reason != null) {
             // Followers have looser limits, so they could not reproduce a service's error that came of the leader's.
             Allowance.Exceeded exceeded = readBack.exceeded();

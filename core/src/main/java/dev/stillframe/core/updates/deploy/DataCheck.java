@@ -1,6 +1,5 @@
 package dev.stillframe.core.updates.deploy;
 
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Candidates.Candidate;
 import dev.stillframe.core.group.catalog.Placement;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes sure that a release can read all that its group will hold when it is activated. First its {@linkplain Fences
  * fence} goes up, and then it {@linkplain Reread reads} what was there before. If the fence has lapsed by the activation,
- * both are done again. Only a leader minds a fence, so one can stand under cluster version 2, though 0.2.0 ignores it.
+ * both are done again.
  */
 final class DataCheck {
     /** A fence outlives its deployer by this much, which is enough for both rounds. */
@@ -43,7 +42,7 @@ final class DataCheck {
         if (Reread.isNeeded(deployed, next)) {
             return behindFence(cut, deployed, next);
         }
-        if (!activating && cut.run().regime().version() >= Version.THIRD) {
+        if (!activating) {
             Candidates.put(cut.writes(), Candidate.unfenced(release));
         }
         return List.of();
@@ -66,8 +65,7 @@ final class DataCheck {
         Rows logged = leading.ledger().tip().state();
         Reread.Verdict verdict = leading.ledger().tip().stamp() < known.fromStamp()
                 ? null
-                : rereads.verdict(
-                        logged, deployed, next, known.fromStamp(), cut.run().regime());
+                : rereads.verdict(logged, deployed, next, known.fromStamp());
         if (verdict == null || (verdict.mayPass() && cut.stamp() < known.fromStamp() + DRAIN_MICROS)) {
             return null;
         }

@@ -2,7 +2,6 @@ package dev.stillframe.core.updates.deploy;
 
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Deployment;
@@ -74,9 +73,6 @@ public final class DeployJob implements Job {
 
     @Override
     public boolean attempt(BlockBuilder cut) {
-        if (!reserves(cut)) {
-            return proceed(cut);
-        }
         try {
             if (activating && reservation(cut) == null) {
                 requireActive(cut);
@@ -88,10 +84,6 @@ public final class DeployJob implements Job {
             cut.refuse(ticket, e.failure());
             return true;
         }
-    }
-
-    private static boolean reserves(BlockBuilder cut) {
-        return cut.run().regime().version() >= Version.THIRD;
     }
 
     private @Nullable Reservation reservation(BlockBuilder cut) {
@@ -124,7 +116,7 @@ public final class DeployJob implements Job {
         }
         cut.whenDiscarded(recovery::restart);
         boolean recovered = activating
-                || (recovery.advance(cut.writes(), release, cut.run().regime().version(), cut::want)
+                || (recovery.advance(cut.writes(), release, cut::want)
                         && keyRecovery.advance(
                                 cut.writes(),
                                 cut.run().catalog().placementOf(release.application()),
@@ -147,13 +139,13 @@ public final class DeployJob implements Job {
         if (placement == null || cut.stamp() <= ticket.forward().after()) {
             return false;
         }
-        placement = rehomed(cut, placement.with(Homes.of(cut.run().state())));
+        placement = rehomed(placement.with(Homes.of(cut.run().state())));
         List<String> obstacles = obstacles(cut, placement);
         if (obstacles == null) {
             return false;
         }
         if (!obstacles.isEmpty()) {
-            if (reserves(cut) && broughtJar && reservation(cut) == null) {
+            if (broughtJar && reservation(cut) == null) {
                 Jars.remove(cut.writes(), release);
             }
             if (activating) {
@@ -172,8 +164,7 @@ public final class DeployJob implements Job {
             activate(cut, placement);
             cut.reply(ticket, new Answer(new byte[0]));
         } else {
-            // With no reservation it still answers in full, by which the deployer tells it from a leader of 0.2.0.
-            cut.reply(ticket, reserves(cut) ? reserve(cut, placement) : agreement(0, false));
+            cut.reply(ticket, reserve(cut, placement));
         }
         return true;
     }
@@ -196,11 +187,10 @@ public final class DeployJob implements Job {
                 .toList();
         new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first, tries)
                 .store(cut.writes());
-        return agreement(attempt, Deployment.runsAny(cut.run().state()));
-    }
-
-    private static Answer agreement(long attempt, boolean runsAny) {
-        return new Answer(new Encoder().i64(attempt).bool(runsAny).toBytes());
+        return new Answer(new Encoder()
+                .i64(attempt)
+                .bool(Deployment.runsAny(cut.run().state()))
+                .toBytes());
     }
 
     /** Takes back what the latest try alone has brought, since it will have no second round. */
@@ -260,14 +250,14 @@ public final class DeployJob implements Job {
 
     /**
      * A shard whose turn falls on a removed group goes to the lowest that is left. This group may only have missed its move, so
-     * its epoch stays, and the owner's word outranks this one. Release 0.2.0 raises the epoch, and all groups must agree.
+     * its epoch stays, and the owner's word outranks this one.
      */
-    private Placement rehomed(BlockBuilder cut, Placement placement) {
+    private Placement rehomed(Placement placement) {
         Topology topology = leading.node().topology();
         Homes homes = placement.homes();
         for (Shard shard : placement.shards().toList()) {
             if (!topology.hasGroup(shard.group())) {
-                long epoch = homes.epochOf(shard.name()) + (reserves(cut) ? 0 : topology.epoch());
+                long epoch = homes.epochOf(shard.name());
                 homes = homes.with(
                         shard.name(), new Homes.Home(topology.groupNumbers().getFirst(), epoch));
             }
@@ -286,14 +276,14 @@ public final class DeployJob implements Job {
                 .forEach(returning -> PastTypes.forgetShardKeys(cut.writes(), returning.name()));
         if (deployed != null) {
             LeftKeys.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
-            PastTypes.note(cut.writes(), deployed.program(), cut.run().regime().version());
+            PastTypes.note(cut.writes(), deployed.program());
             KeyRecovery.note(cut.writes(), deployed.release());
         }
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));
         }
-        Candidates.activated(cut.writes(), release, cut.stamp(), reserves(cut));
-        if (deployed != null && cut.run().regime().version() >= Version.THIRD) {
+        Candidates.activated(cut.writes(), release);
+        if (deployed != null) {
             RolledBackFields.note(cut.writes(), deployed, placement);
             RivalReleases.replaced(
                     cut.writes(),
@@ -303,11 +293,9 @@ public final class DeployJob implements Job {
                     leading.node().limits());
             Offers.close(cut.writes(), release);
         }
-        if (reserves(cut)) {
-            Reservation.end(cut.writes(), Reservation.holderOf(release));
-            PossibleHome.settle(cut.writes(), placement);
-            Jars.trim(cut.writes(), release);
-        }
+        Reservation.end(cut.writes(), Reservation.holderOf(release));
+        PossibleHome.settle(cut.writes(), placement);
+        Jars.trim(cut.writes(), release);
         if (!placement.homes().equals(Homes.of(state))) {
             cut.add(new Item.Place(placement.homes()));
         }

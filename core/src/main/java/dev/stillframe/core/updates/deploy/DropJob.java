@@ -1,6 +1,5 @@
 package dev.stillframe.core.updates.deploy;
 
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Reservation;
@@ -55,13 +54,7 @@ public final class DropJob implements Job {
     public boolean attempt(BlockBuilder cut) {
         Rows state = cut.run().state();
         if (!begun) {
-            if (cut.run().regime().version() < Version.THIRD) {
-                // A node of 0.2.0 asks in one round, and the groups that its like lead have begun.
-                if (!Leftovers.of(state).has(name) && !leading.replies().mayHaveRun(ticket)) {
-                    cut.refuse(ticket, Leftovers.noneNamed(name));
-                    return true;
-                }
-            } else if (!isReserved(cut, name)) {
+            if (!isReserved(cut, name)) {
                 cut.refuse(ticket, LAPSED);
                 return true;
             }

@@ -11,7 +11,6 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
-import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -53,14 +52,14 @@ final class Reread {
 
     private Iterator<Runnable> current = Collections.emptyIterator();
 
-    Reread(Rows state, @Nullable Placement deployed, Placement next, Limits limits, Regime regime) {
+    Reread(Rows state, @Nullable Placement deployed, Placement next, Limits limits) {
         Program running = deployed == null ? null : deployed.program();
         this.state = state;
         this.dropped = Leftovers.of(state).services().stream()
                 .filter(Leftovers.Service::dropped)
                 .map(Leftovers.Service::name)
                 .toList();
-        this.lasting = new StoredDataCheck(state, regime, deployed, next, limits);
+        this.lasting = new StoredDataCheck(state, deployed, next, limits);
         this.queued = lasting.anew();
         doubtfulTables(running, next)
                 .forEach(table ->
@@ -133,7 +132,7 @@ final class Reread {
                 if (letter.wasTimer()) {
                     queued.tryKept(channel, letter);
                 } else {
-                    queued.tryQueued(channel, letter);
+                    queued.tryLetter(channel, letter);
                 }
             }));
         }

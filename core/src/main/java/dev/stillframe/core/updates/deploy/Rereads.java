@@ -2,7 +2,6 @@ package dev.stillframe.core.updates.deploy;
 
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
-import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
@@ -43,8 +42,7 @@ public final class Rereads {
      * @param snapshot rows that never change, for another thread to read
      * @param fencedAt since when nothing unreadable has been added to them. A verdict from behind another fence is void
      */
-    Reread.@Nullable Verdict verdict(
-            Rows snapshot, @Nullable Placement deployed, Placement next, long fencedAt, Regime regime) {
+    Reread.@Nullable Verdict verdict(Rows snapshot, @Nullable Placement deployed, Placement next, long fencedAt) {
         String application = next.release().application();
         Release running = deployed == null ? null : deployed.release();
         Progress progress = byApplication.get(application);
@@ -63,9 +61,7 @@ public final class Rereads {
         byApplication.put(application, started);
         node.host()
                 .bulkWorker()
-                .submit(
-                        () -> new Reread(snapshot, deployed, next, node.limits(), regime),
-                        reread -> advance(reread, started));
+                .submit(() -> new Reread(snapshot, deployed, next, node.limits()), reread -> advance(reread, started));
         return null;
     }
 

@@ -4,7 +4,6 @@ import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Jars;
@@ -43,7 +42,7 @@ final class Review {
      */
     static List<String> obstacles(BlockRun run, Placement next, boolean activating, Settings settings) {
         var review = new Review(run.catalog(), run.state(), next);
-        review.checkCode(run.regime().version() >= Version.THIRD);
+        review.checkCode();
         review.checkLeftovers();
         review.obstacles.addAll(ReturningServiceCheck.obstacles(run.state(), run.catalog(), next));
         review.checkMoves(settings.group());
@@ -54,12 +53,11 @@ final class Review {
         return List.copyOf(review.obstacles);
     }
 
-    private void checkCode(boolean fenced) {
+    private void checkCode() {
         if (deployed != null && PastReleases.includes(state, next.release())) {
-            obstacles.addAll(
-                    next.program().obstaclesToReturn(jarOf(next), deployed.program(), jarOf(deployed), fenced));
+            obstacles.addAll(next.program().obstaclesToReturn(jarOf(next), deployed.program(), jarOf(deployed)));
         } else if (deployed != null) {
-            obstacles.addAll(next.program().incompatibilities(deployed.program(), false, fenced));
+            obstacles.addAll(next.program().incompatibilities(deployed.program(), false));
         }
         for (Placement other : catalog.placements()) {
             if (other != deployed) {

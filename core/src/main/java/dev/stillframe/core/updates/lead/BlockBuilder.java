@@ -4,7 +4,6 @@ import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
@@ -119,7 +118,7 @@ public final class BlockBuilder {
         this.run = new BlockRun(node.settings(), previous, leading.term(), opening, catalog);
         this.keyRoom = new KeyRoom(node.settings(), run, previous.state());
         int version = node.topology().version();
-        if (version >= Version.THIRD && version > run.regime().version()) {
+        if (version > run.regime().version()) {
             add(new Item.Enter(new Regime(version, run.regime().epoch())));
         }
         this.time = BlockTime.correct(previous.stamp(), run, node);

@@ -110,7 +110,6 @@ public final class Fences {
                             release,
                             _ -> new StoredDataCheck(
                                     cut.run().state(),
-                                    cut.run().regime(),
                                     shard.placement(),
                                     code.with(cut.run().catalog().homes()),
                                     limits))

@@ -11,7 +11,6 @@ import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PastReleases;
@@ -19,7 +18,6 @@ import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.catalog.TypeRecovery;
-import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Entry;
@@ -53,16 +51,13 @@ public final class StoredDataCheck {
 
     private final boolean rollback;
 
-    /** Under cluster version 2, a message that cannot run holds up its queue instead. */
-    private final boolean keepsUnreadable;
-
     private final Function<String, TypeHistory> historyOf;
     private final Function<ServiceMethod, @Nullable String> missingStepOf;
     private final Map<String, Shard> shards;
     private final Map<String, String> obstacles = new LinkedHashMap<>();
     private long steps;
 
-    public StoredDataCheck(Rows state, Regime regime, @Nullable Placement deployed, Placement next, Limits limits) {
+    public StoredDataCheck(Rows state, @Nullable Placement deployed, Placement next, Limits limits) {
         Program running = deployed == null ? null : deployed.program();
         String application = next.release().application();
         Map<String, TypeHistory> histories = new HashMap<>();
@@ -79,7 +74,6 @@ public final class StoredDataCheck {
                 unrecorded.put(removed.name(), step);
             }
         }
-        this.keepsUnreadable = regime.version() >= Version.THIRD;
         Map<ServiceMethod, Optional<String>> missingSteps = new HashMap<>();
         this.missingStepOf = method -> missingSteps
                 .computeIfAbsent(
@@ -97,7 +91,6 @@ public final class StoredDataCheck {
         this.shards = other.shards;
         this.limits = other.limits;
         this.rollback = other.rollback;
-        this.keepsUnreadable = other.keepsUnreadable;
         this.historyOf = other.historyOf;
         this.missingStepOf = other.missingStepOf;
     }
@@ -143,22 +136,11 @@ public final class StoredDataCheck {
     }
 
     /** Tries what its receiver will read, and what its sender's callback will be given back. */
-    void tryLetter(Channel channel, Letter letter) {
+    public void tryLetter(Channel channel, Letter letter) {
         tryTypesOf(channel, letter);
         tryCall(shard(channel.to()), letter.method(), letter.kind(), letter.argument(), letter.reply());
         tryCall(shard(channel.from()), letter.callback(), ServiceMethod.Kind.CALLBACK, letter.context(), null);
-        // Under cluster version 2 offers leave no record, so a group that already runs this release may have sent it.
-        if (keepsUnreadable) {
-            requireRecordOf(channel, letter);
-        }
-    }
-
-    /** One that this group has sent. Only an outcome can be for a method that nothing but another group has had. */
-    public void tryQueued(Channel channel, Letter letter) {
-        tryLetter(channel, letter);
-        if (!keepsUnreadable && letter.reply() == null) {
-            requireRecordOf(channel, letter);
-        }
+        requireRecordOf(channel, letter);
     }
 
     /** A message at one end of which is a dropped service would be taken for the returning one's. */
@@ -193,7 +175,7 @@ public final class StoredDataCheck {
 
     /** A timer or a failed message, which a rollback may leave for the version that can read it. */
     public void tryKept(Channel channel, Letter letter) {
-        if (rollback && keepsUnreadable) {
+        if (rollback) {
             tryTypesOf(channel, letter);
             tryShardOf(shard(channel.to()), letter);
         } else {

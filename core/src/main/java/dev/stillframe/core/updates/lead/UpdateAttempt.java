@@ -2,7 +2,6 @@ package dev.stillframe.core.updates.lead;
 
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.LostTime;
@@ -360,7 +359,7 @@ public final class UpdateAttempt implements Answers {
         used.clear();
         missing.clear();
         Ran ran = cut.guarded(maker.subject(), () -> {
-            Task task = maker.make(cut.run().catalog(), node.limits(), cut.run().regime());
+            Task task = maker.make(cut.run().catalog(), node.limits());
             return new Ran(task, cut.run().execute(task, time, this, node.limits()));
         });
         cut.count(ran.execution());
@@ -580,15 +579,12 @@ public final class UpdateAttempt implements Answers {
                 List.of(new Question(shard.name(), method.name(), new byte[0])),
                 method.readsOwnService() ? null : shard.name());
         Terms terms = new Terms(attempt.frame, deadlineAt, trail, budget);
-        // A reader of release 0.2.0 would not say what the calls read in this shard.
-        boolean mustRunHere = method.readsOwnService() && cut.run().regime().version() < Version.THIRD;
         attempt.outstanding.add(question);
         Consumer<Conclusion> done =
                 conclusion -> arrived(attempt, task, question, conclusion, budget != attempt.budget);
         cut.afterRun(() -> {
             if (attempt.refusal == null) {
-                attempt.started.put(
-                        question, leading.inquiries().ask(question, terms, mustRunHere || mustWatchReads(), done));
+                attempt.started.put(question, leading.inquiries().ask(question, terms, mustWatchReads(), done));
             }
         });
     }

@@ -12,7 +12,6 @@ import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Leftovers;
@@ -256,7 +255,7 @@ final class InboxJob implements Job {
         }
         Failure hold =
                 leading.quarantine().holdOf(Task.subjectOf(message), cut.run().catalog());
-        if (hold != null && cut.run().regime().version() >= Version.THIRD) {
+        if (hold != null) {
             return refused(cut, message, hold);
         }
         try {
@@ -336,10 +335,7 @@ final class InboxJob implements Job {
     private boolean canRead(BlockBuilder cut, Message message) {
         Task.Maker maker = taskOf(leading, message);
         try {
-            var _ = cut.guarded(
-                    maker.subject(),
-                    () -> maker.make(
-                            cut.run().catalog(), node.limits(), cut.run().regime()));
+            var _ = cut.guarded(maker.subject(), () -> maker.make(cut.run().catalog(), node.limits()));
             return true;
         } catch (Refusal e) {
             return false;
@@ -350,7 +346,6 @@ final class InboxJob implements Job {
     private boolean mayBeDeployedSoon(BlockBuilder cut) {
         List<Shard> service = cut.run().catalog().service(cut.run().catalog().serviceNameOf(channel.to()));
         return service == null
-                || cut.run().regime().version() < Version.THIRD
                 || Candidates.hasOneFor(
                         cut.run().state(),
                         service.getFirst().placement().release().application());

@@ -2,7 +2,6 @@ package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.move.Retirement;
-import dev.stillframe.core.across.reshard.Plan;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -24,7 +23,7 @@ public sealed interface Command {
     }
 
     /**
-     * Asks for the reply to a keyed update if it has run, and otherwise is a {@link Barrier}. From cluster version 3 on.
+     * Asks for the reply to a keyed update if it has run, and otherwise is a {@link Barrier}.
      *
      * @param layout if given, it is refused unless the group has this release and these shards of the service
      */
@@ -48,7 +47,7 @@ public sealed interface Command {
     /**
      * The second half, once every group has the jar.
      *
-     * @param anyRuns whether some group said in the first half that it runs an application. From cluster version 3 on
+     * @param anyRuns whether some group said in the first half that it runs an application
      */
     record Activate(Release release, boolean anyRuns) implements Command {
         public Activate(Release release) {
@@ -56,10 +55,10 @@ public sealed interface Command {
         }
     }
 
-    /** Gives a new group one of an older group's jars, or at last all of its shared rows. From cluster version 3 on. */
+    /** Gives a new group one of an older group's jars, or at last all of its shared rows. */
     record Equip(List<Entry> rows, boolean last) implements Command {}
 
-    /** Reserves a group for a drop. From cluster version 3 on. */
+    /** Reserves a group for a drop. */
     record Reserve(String holder) implements Command {}
 
     /** Prolongs the reservation of a deployment or a drop. */
@@ -68,7 +67,7 @@ public sealed interface Command {
     /** Ends it. */
     record Unreserve(String holder) implements Command {}
 
-    /** Marks a removed table or service as dropped. {@code named} has it if it is a service. From cluster version 3 on. */
+    /** Marks a removed table or service as dropped. {@code named} has it if it is a service. */
     record Condemn(String name, Leftovers named) implements Command {}
 
     /** Deletes what is left of it, once every group has marked it. */
@@ -80,7 +79,7 @@ public sealed interface Command {
     /**
      * Begins to move a shard to a group, or asks how far that has come.
      *
-     * @param follows whether it only asks, and neither begins nor undoes anything. From cluster version 3 on
+     * @param follows whether it only asks, and neither begins nor undoes anything
      */
     record MoveShard(String shard, int group, boolean follows) implements Command {
         public MoveShard(String shard, int group) {
@@ -130,11 +129,7 @@ public sealed interface Command {
             case 16 -> new Unreserve(in.string());
             case 15 -> new Recall(Request.parse(in), in.optionalString());
             case 8 -> new DescribeShards(in.string());
-            case 9 -> {
-                var reshard = new ReshardService(in.string(), in.below(Integer.MAX_VALUE));
-                Plan.skipGuesses(in);
-                yield reshard;
-            }
+            case 9 -> new ReshardService(in.string(), in.below(Integer.MAX_VALUE));
             case 10 -> new Withdraw(Release.read(in));
             default -> new Drop(in.string());
         };
@@ -179,8 +174,7 @@ public sealed interface Command {
             case ProposeEpoch propose -> out.u8(12).i64(propose.epoch()).string(propose.change());
             case WriteOff off -> out.u8(13).varint(off.group()).i64(off.epoch());
             case DescribeShards survey -> out.u8(8).string(survey.service());
-            case ReshardService reshard ->
-                out.u8(9).string(reshard.service()).varint(reshard.shards()).varint(0);
+            case ReshardService reshard -> out.u8(9).string(reshard.service()).varint(reshard.shards());
             case Condemn condemn -> condemn.named().write(out.u8(21).string(condemn.name()));
             case Drop drop -> out.u8(4).string(drop.name());
         }

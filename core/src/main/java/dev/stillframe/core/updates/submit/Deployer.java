@@ -2,18 +2,13 @@ package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
-import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalogs;
-import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Holdings;
-import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Reservation;
-import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -27,7 +22,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -53,13 +47,9 @@ public final class Deployer {
         this.tokens = tokens;
     }
 
-    private record Checked(@Nullable Release release, boolean needsFence, String problem) {
-        Checked(@Nullable Release release, String problem) {
-            this(release, false, problem);
-        }
-    }
+    private record Checked(@Nullable Release release, String problem) {}
 
-    /** A group's answer in the first round. It says nothing before cluster version 3. */
+    /** A group's answer in the first round. */
     private record Reserved(long attempt, boolean runsAny) {}
 
     public static Failure noMemoryFor(byte[] jar, String who) {
@@ -80,8 +70,7 @@ public final class Deployer {
             done.accept(noMemoryFor(jar, node.topology().nodeName(node.self())));
             return;
         }
-        int version = node.topology().version();
-        node.host().bulkWorker().submit(() -> check(jar, same ? 1 : spread, version, catalogs, past), checked -> {
+        node.host().bulkWorker().submit(() -> check(jar, same ? 1 : spread, catalogs, past), checked -> {
             node.timers().refresh();
             Release release = checked.release();
             if (release == null) {
@@ -92,28 +81,7 @@ public final class Deployer {
                 deploy(jar, catalogs.spreadOf(release.application()), catalogs, past, done);
                 return;
             }
-            inEveryGroup((groups, then) -> install(groups, release, jar, checked.needsFence(), then), ending(done));
-        });
-    }
-
-    /** Under cluster version 2, brings a new group up to the releases of an older one's state, by deploying them there. */
-    public void equip(int group, Rows state, Consumer<Response> done) {
-        equip(group, Deployment.of(state.get(Deployment.key())).releases(), state, done);
-    }
-
-    private void equip(int group, List<Release> releases, Rows state, Consumer<Response> done) {
-        if (releases.isEmpty()) {
-            done.accept(new Answer(Json.object(out -> out.writeStringField("result", Topology.groupName(group)))));
-            return;
-        }
-        Release release = releases.getFirst();
-
-        install(List.of(group), release, Objects.requireNonNull(state.get(Jars.key(release))), false, response -> {
-            if (response instanceof Answer) {
-                equip(group, releases.subList(1, releases.size()), state, done);
-            } else {
-                done.accept(response);
-            }
+            inEveryGroup((groups, then) -> install(groups, release, jar, then), ending(done));
         });
     }
 
@@ -140,25 +108,18 @@ public final class Deployer {
         });
     }
 
-    private void install(
-            List<Integer> groups, Release release, byte[] jar, boolean needsFence, Consumer<Response> done) {
+    private void install(List<Integer> groups, Release release, byte[] jar, Consumer<Response> done) {
         gather(groups, new Command.Install(release, jar), 0, ROUND_MICROS, (replies, installed) -> {
             List<Failure> failures = failuresAmong(replies);
             List<Reserved> reserved = replies.values().stream()
                     .filter(Answer.class::isInstance)
                     .map(reply -> ((Answer) reply).json())
-                    .filter(reply -> reply.length > 0)
                     .map(Decoder::new)
                     .map(in -> new Reserved(in.i64(), in.bool()))
                     .toList();
-            Failure unfenced = needsFence ? OldLeaders.refusal(replies) : null;
-            if (failures.isEmpty() && unfenced != null) {
-                done.accept(unfenced);
-            } else if (failures.isEmpty()) {
+            if (failures.isEmpty()) {
                 boolean anyRuns = reserved.stream().anyMatch(Reserved::runsAny);
                 activate(groups, new Command.Activate(release, anyRuns), installed, done);
-            } else if (node.topology().version() < Version.THIRD) {
-                done.accept(failures.getFirst());
             } else {
                 List<Integer> willing = groups.stream()
                         .filter(group -> replies.get(group) instanceof Answer)
@@ -205,11 +166,6 @@ public final class Deployer {
 
     /** Deletes what deployments have left of a table or a service, in whichever groups have some. */
     public void drop(String name, Consumer<Response> done) {
-        if (node.topology().version() < Version.THIRD) {
-            done.accept(new Failure(
-                    Code.BAD_REQUEST, "a drop that is interrupted could leave a part: first run `stillframe upgrade`"));
-            return;
-        }
         inEveryGroup((groups, then) -> reserveAndDrop(groups, name, then), ending(done));
     }
 
@@ -279,33 +235,15 @@ public final class Deployer {
                                                 + failures.getFirst().message())));
     }
 
-    private Checked check(byte[] jar, int spread, int version, Catalogs catalogs, List<String> past) {
+    private Checked check(byte[] jar, int spread, Catalogs catalogs, List<String> past) {
         String hash = Release.versionOf(jar);
-        boolean hasRun = past.contains(hash);
         try {
-            Program program = hasRun && version >= Version.THIRD
+            Program program = past.contains(hash)
                     ? catalogs.loadAccepted(jar, spread)
                     : node.host().load(jar, spread);
-            if (version < Version.THIRD && program.declaresOwnersOfRows()) {
-                return new Checked(
-                        null,
-                        "its tables use shardedBy, shardedByKey or perShard, which nodes of 0.2.0 cannot load: first run `stillframe upgrade`");
-            }
-            if (version < Version.THIRD && program.usesNewerClasses()) {
-                return new Checked(
-                        null,
-                        "it uses parts of the JDK, such as MessageDigest, Mac, Normalizer or Currency, which nodes of 0.2.0 cannot load: first run `stillframe upgrade`");
-            }
-            var release = new Release(program.name(), hash, spread);
-            boolean needsFence = version < Version.THIRD
-                    && OldLeaders.areUnsafeFor(catalogs.latest().placementOf(program.name()), release, program);
-            return new Checked(release, needsFence, "");
+            return new Checked(new Release(program.name(), hash, spread), "");
         } catch (InvalidApplication e) {
-            boolean tooSoon = hasRun && version < Version.THIRD && e.isOverBudget();
-            return new Checked(
-                    null,
-                    e.getMessage()
-                            + (tooSoon ? "\nit has run before, so it can return after `stillframe upgrade`" : ""));
+            return new Checked(null, String.valueOf(e.getMessage()));
         }
     }
 
@@ -349,8 +287,7 @@ public final class Deployer {
     /** Null unless the command reserves a group. */
     private @Nullable String holderIn(Command command) {
         return switch (command) {
-            case Command.Install install
-            when node.topology().version() >= Version.THIRD -> Reservation.holderOf(install.release());
+            case Command.Install install -> Reservation.holderOf(install.release());
             case Command.Reserve reserve -> reserve.holder();
             default -> null;
         };

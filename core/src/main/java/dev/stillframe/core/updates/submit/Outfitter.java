@@ -1,7 +1,6 @@
 package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Equipment;
 import dev.stillframe.core.group.state.Entry;
@@ -46,7 +45,6 @@ public final class Outfitter {
     public void turn() {
         Topology topology = node.topology();
         if (Math.max(equippedBound, topology.foundingGroups()) >= topology.groupBound()
-                || topology.version() < Version.THIRD
                 || topology.groupNumbers().getFirst() != node.group()
                 || !node.timers().isDue(retryAt)) {
             return;

@@ -15,7 +15,6 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.core.updates.block.Fingerprint;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -24,17 +23,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param code names the code that made this. A leader that runs other code parses the update again
  * @param argument as the method's codec stores it
- * @param typed for a leader of release 0.2.0, the unsalted {@link Fingerprint} of a call with an idempotency key
- * @param understood the other half of that
  */
-public record Parsed(String shard, int group, long code, byte[] argument, long typed, long understood) {
+public record Parsed(String shard, int group, long code, byte[] argument) {
     /** This runs the constructors of the service's records, so it is for a thread that may run service code. */
     public static Parsed of(Request request, Catalog catalog, Limits limits, int nearGroup) throws Refusal {
         Invocation bound = Arguments.bind(request, catalog, limits, nearGroup);
         Shard shard = bound.shard();
         byte[] argument =
                 Arguments.convert(shard, limits, Code.BAD_REQUEST, () -> encode(bound.method(), bound.argument()));
-        return new Parsed(shard.name(), shard.group(), codeOf(shard), argument, 0, 0);
+        return new Parsed(shard.name(), shard.group(), codeOf(shard), argument);
     }
 
     /** The update runs on a rebuilt argument, whose shard key decides where its receipt and its rows go in a resharding. */
@@ -67,23 +64,12 @@ public record Parsed(String shard, int group, long code, byte[] argument, long t
         return new Subject(request.service(), request.method(), request.argument());
     }
 
-    /** What a leader of release 0.2.0 expects. Later ones hash the call themselves. */
-    Parsed withFingerprintOf(Request request) {
-        return new Parsed(
-                shard,
-                group,
-                code,
-                argument,
-                Fingerprint.hash(Fingerprint.UNSALTED, request, request.argument()),
-                Fingerprint.hash(Fingerprint.UNSALTED, request, argument));
-    }
-
     static Parsed read(Decoder in) {
-        return new Parsed(in.string(), in.below(Topology.MOST_GROUPS), in.i64(), in.bytes(), in.i64(), in.i64());
+        return new Parsed(in.string(), in.below(Topology.MOST_GROUPS), in.i64(), in.bytes());
     }
 
     void write(Encoder out) {
-        out.string(shard).varint(group).i64(code).bytes(argument).i64(typed).i64(understood);
+        out.string(shard).varint(group).i64(code).bytes(argument);
     }
 
     /** Whether this catalog would make the same of the update. */

@@ -1,7 +1,6 @@
 package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.base.cluster.Limit;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.runtime.call.Answer;
@@ -48,13 +47,12 @@ public final class Recall {
         this.done = done;
     }
 
-    /** Whether some version could have run a request that was refused so. A leader of release 0.2.0 cannot be asked. */
+    /** Whether some version could have run a request that was refused so. */
     static boolean isDue(Node node, Request request, Failure refusal) {
         Code code = refusal.code();
         return request.idempotencyKey() != null
                 && (code == Code.NOT_FOUND || code == Code.BAD_REQUEST || code == Code.UNAUTHORIZED)
-                && request.argument().length <= node.limits().get(Limit.VALUE_BYTES)
-                && node.topology().version() >= Version.THIRD;
+                && request.argument().length <= node.limits().get(Limit.VALUE_BYTES);
     }
 
     /** Where the service's shards lie, or every group if it is unknown. */

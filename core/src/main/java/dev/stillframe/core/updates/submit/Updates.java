@@ -1,7 +1,6 @@
 package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
@@ -121,9 +120,7 @@ public final class Updates {
     private void forward(Open update, Parsed parsed) {
         Request request = update.request();
         boolean small = Math.max(request.argument().length, parsed.argument().length) <= SENT_PARSED_BYTES;
-        boolean hashed = request.idempotencyKey() != null && node.topology().version() < Version.THIRD;
-        Parsed sent = !small ? null : hashed ? parsed.withFingerprintOf(request) : parsed;
-        Command call = new Command.Call(request.to(parsed.shard()), sent);
+        Command call = new Command.Call(request.to(parsed.shard()), small ? parsed : null);
         try {
             refuseUnlessRoom(parsed.group(), request);
         } catch (Refusal e) {

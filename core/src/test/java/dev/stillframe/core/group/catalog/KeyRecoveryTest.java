@@ -6,7 +6,6 @@ import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.app.TypeHistory;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Snapshot;
 import java.util.HashMap;
@@ -38,7 +37,7 @@ class KeyRecoveryTest {
     @Test
     void noPastJarIsLoadedIfThisReleaseReplacedIt() throws InvalidApplication {
         Placement first = run(bank(BY_OFFICE, "deposit"));
-        PastTypes.note(state, first.program(), Version.THIRD);
+        PastTypes.note(state, first.program());
         KeyRecovery.note(state, first.release());
         Placement running = run(bank(BY_OFFICE, "close"));
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Draft;
@@ -74,7 +73,7 @@ class LeftKeysTest {
     private static String offer(Draft state, byte[] jar) throws InvalidApplication {
         Placement next = placementOf(jar);
         Jars.store(state, next.release(), jar, false);
-        assertThat(new TypeRecovery(_ -> next, _ -> false).advance(state, next.release(), Version.THIRD, () -> {}))
+        assertThat(new TypeRecovery(_ -> next, _ -> false).advance(state, next.release(), () -> {}))
                 .isTrue();
         Jars.remove(state, next.release());
         return String.join(

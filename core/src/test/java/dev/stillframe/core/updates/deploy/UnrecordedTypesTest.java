@@ -10,7 +10,6 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Leftovers;
@@ -20,7 +19,7 @@ import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.catalog.TypeRecovery;
-import dev.stillframe.core.group.ledger.Regime;
+import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Entry;
@@ -38,7 +37,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What earlier releases of Stillframe removed has no record of its types, and is still not misread. */
 class UnrecordedTypesTest {
-    private static final Regime REGIME = new Regime(Version.THIRD, 0);
 
     private final Draft state = Snapshot.EMPTY.edit();
 
@@ -89,19 +87,18 @@ class UnrecordedTypesTest {
 
         assertThat(obstacles(next, letter)).singleElement().asString().contains("no record says which type");
 
-        PastTypes.note(state, next.program(), Version.FIRST);
+        noteAsSecondRelease(next);
         assertThat(obstacles(next, letter))
                 .as("0.2.0 may have run another since")
                 .isNotEmpty();
 
-        PastTypes.note(state, next.program(), Version.THIRD);
+        PastTypes.note(state, next.program());
         assertThat(obstacles(next, letter)).isEmpty();
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 2", "false, 3", "true, 2", "true, 3"})
-    void theLastJarThatHadTheServiceSaysWhichTypeTheyHave(boolean olderIsOnRecord, int clusterVersion)
-            throws InvalidApplication {
+    @ValueSource(booleans = {false, true})
+    void theLastJarThatHadTheServiceSaysWhichTypeTheyHave(boolean olderIsOnRecord) throws InvalidApplication {
         byte[] doubles = jarOf("int id", "Double");
         byte[] integers = jarOf("int id", "Integer");
         Placement older = placementOf(doubles);
@@ -117,20 +114,17 @@ class UnrecordedTypesTest {
         var letter = new Letter("bank", "pay", cents, null, new byte[0], null);
 
         if (olderIsOnRecord) {
-            PastTypes.note(state, older.program(), Version.FIRST);
+            noteAsSecondRelease(older);
         }
         var recovery = new TypeRecovery(release -> release.equals(writer.release()) ? writer : older, _ -> false);
-        assertThat(recovery.advance(state, older.release(), clusterVersion, () -> {}))
-                .isTrue();
+        assertThat(recovery.advance(state, older.release(), () -> {})).isTrue();
 
         assertThat(obstacles(older, letter)).singleElement().asString().contains("from Integer to Double");
         assertThat(obstacles(writer, letter)).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void aJarThatHasRunIsTakenOnlyOnceEveryLaterOneIsKnownToLackTheService(int clusterVersion)
-            throws InvalidApplication {
+    @Test
+    void aJarThatHasRunIsTakenOnlyOnceEveryLaterOneIsKnownToLackTheService() throws InvalidApplication {
         byte[] doubles = jarOf("int id", "Double");
         byte[] integers = jarOf("int id", "Integer");
         byte[] without = TestJars.compile("""
@@ -148,23 +142,16 @@ class UnrecordedTypesTest {
         var letter = new Letter("bank", "pay", cents, null, new byte[0], null);
 
         for (byte[] jar : List.of(doubles, integers)) {
-            assertThat(offer(jar, letter, clusterVersion))
-                    .singleElement()
-                    .asString()
-                    .contains(hashOf(without));
+            assertThat(offer(jar, letter)).singleElement().asString().contains(hashOf(without));
         }
-        assertThat(offer(without, letter, clusterVersion)).isEmpty();
-        assertThat(offer(doubles, letter, clusterVersion))
-                .singleElement()
-                .asString()
-                .contains(hashOf(integers));
-        assertThat(offer(integers, letter, clusterVersion)).isEmpty();
-        assertThat(offer(doubles, letter, clusterVersion)).isNotEmpty();
+        assertThat(offer(without, letter)).isEmpty();
+        assertThat(offer(doubles, letter)).singleElement().asString().contains(hashOf(integers));
+        assertThat(offer(integers, letter)).isEmpty();
+        assertThat(offer(doubles, letter)).isNotEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void aHandlerWithNoRecordReturnsOnlyInTheLastJarThatHadIt(int clusterVersion) throws InvalidApplication {
+    @Test
+    void aHandlerWithNoRecordReturnsOnlyInTheLastJarThatHadIt() throws InvalidApplication {
         byte[] doubles = jarOf("int id", "Double");
         byte[] integers = jarOf("int id", "Integer");
         byte[] bare = TestJars.compile("""
@@ -183,20 +170,14 @@ class UnrecordedTypesTest {
                 .toBytes(500);
         var letter = new Letter("bank", "pay", cents, null, new byte[0], null);
 
-        assertThat(offer(jarOf("long id", "Double"), letter, clusterVersion))
+        assertThat(offer(jarOf("long id", "Double"), letter))
                 .singleElement()
                 .asString()
                 .contains("last had the method");
-        assertThat(offer(integers, letter, clusterVersion))
-                .singleElement()
-                .asString()
-                .contains(hashOf(bare));
-        offer(bare, letter, clusterVersion);
-        assertThat(offer(integers, letter, clusterVersion)).isEmpty();
-        assertThat(offer(doubles, letter, clusterVersion))
-                .singleElement()
-                .asString()
-                .contains(hashOf(integers));
+        assertThat(offer(integers, letter)).singleElement().asString().contains(hashOf(bare));
+        offer(bare, letter);
+        assertThat(offer(integers, letter)).isEmpty();
+        assertThat(offer(doubles, letter)).singleElement().asString().contains(hashOf(integers));
     }
 
     @ParameterizedTest
@@ -213,7 +194,7 @@ class UnrecordedTypesTest {
             state.put(Deployment.key(), Deployment.of(null).with(release).toBytes());
             PastReleases.retireFor(state, release);
             if (onRecord) {
-                PastTypes.note(state, placement.program(), Version.THIRD);
+                PastTypes.note(state, placement.program());
             }
         }
         Set<Release> loaded = new HashSet<>();
@@ -224,13 +205,13 @@ class UnrecordedTypesTest {
                 },
                 _ -> false);
 
-        assertThat(recovery.advance(state, ran.keySet().iterator().next(), Version.THIRD, () -> {}))
+        assertThat(recovery.advance(state, ran.keySet().iterator().next(), () -> {}))
                 .isTrue();
         assertThat(loaded).hasSize(jarsLoaded);
     }
 
     @Test
-    void aQueuedMessageNeedsARecordBeforeTheUpgradeToo() throws InvalidApplication {
+    void aQueuedMessageNeedsARecordToo() throws InvalidApplication {
         Placement writer = bank("int id");
         Placement bare = placementOf(TestJars.compile("""
                 @Application(name = "bank", services = Bank.class) @Service(name = "bank") class Bank {}
@@ -240,22 +221,31 @@ class UnrecordedTypesTest {
         byte[] cents = shardOf(writer).service().method("pay").argument().toBytes(500);
         new Channel("bank", "bank").post(state, new Letter("bank", "pay", cents, null, new byte[0], null), 0, 0, 0);
 
-        var reread = new Reread(
-                state, bare, placementOf(jarOf("int id", "Double")), Limits.DEFAULTS, new Regime(Version.THIRD - 1, 0));
+        var reread = new Reread(state, bare, placementOf(jarOf("int id", "Double")), Limits.DEFAULTS);
 
         assertThat(reread.advance()).isTrue();
         assertThat(reread.verdict().obstacles()).singleElement().asString().contains("no record says which type");
     }
 
     /** The group has only this jar, and only for the while. */
-    private List<String> offer(byte[] jar, Letter letter, int clusterVersion) throws InvalidApplication {
+    private List<String> offer(byte[] jar, Letter letter) throws InvalidApplication {
         Placement next = placementOf(jar);
         Jars.store(state, next.release(), jar, false);
-        assertThat(new TypeRecovery(_ -> next, _ -> false).advance(state, next.release(), clusterVersion, () -> {}))
+        assertThat(new TypeRecovery(_ -> next, _ -> false).advance(state, next.release(), () -> {}))
                 .isTrue();
         List<String> obstacles = obstacles(next, letter);
         Jars.remove(state, next.release());
         return obstacles;
+    }
+
+    /** A row from cluster version 2 says that it may lack later releases. */
+    private void noteAsSecondRelease(Placement ran) {
+        PastTypes.note(state, ran.program());
+        byte[] key =
+                StateKeys.Space.PAST_RELEASES.key().string("").string("bank").toBytes();
+        byte[] row = state.get(key).clone();
+        row[0] = 0;
+        state.put(key, row);
     }
 
     private static String hashOf(byte[] jar) {
@@ -271,13 +261,13 @@ class UnrecordedTypesTest {
 
     private List<String> obstacles(Entry row, String fields) throws InvalidApplication {
         Placement next = bank(fields);
-        var check = new StoredDataCheck(state, REGIME, bank("int id"), next, Limits.DEFAULTS);
+        var check = new StoredDataCheck(state, bank("int id"), next, Limits.DEFAULTS);
         check.tryRow(shardOf(next), shardOf(next).service().tables().getFirst(), row);
         return check.obstacles();
     }
 
     private List<String> obstacles(Placement next, Letter letter) {
-        var check = new StoredDataCheck(state, REGIME, null, next, Limits.DEFAULTS);
+        var check = new StoredDataCheck(state, null, next, Limits.DEFAULTS);
         check.tryKept(new Channel("bank", "bank"), letter);
         return check.obstacles();
     }
