@@ -1,9 +1,7 @@
 package dev.stillframe.cli;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.Ownership;
 import dev.stillframe.cluster.PrivateFile;
 import dev.stillframe.core.runtime.frame.Tokens;
 import java.io.IOException;
@@ -21,8 +19,7 @@ record TokenFile(Path path) {
 
     /** It only warns if it cannot, since the call has succeeded, and a failure now would have it made again. */
     void keep(String token) {
-        try (FileChannel turn =
-                        FileChannel.open(path.resolveSibling("." + path.getFileName() + ".lock"), CREATE, WRITE);
+        try (FileChannel turn = Ownership.openLock(path.resolveSibling("." + path.getFileName() + ".lock"));
                 var _ = turn.lock()) {
             String kept = read();
             if (kept == null || Tokens.claimedFrameOf(token) > Tokens.claimedFrameOf(kept)) {

@@ -79,16 +79,17 @@ final class Authority {
 
     /** Its key and its certificate, in one file so that they change together. */
     void saveWhole(Path file) {
-        PrivateFile.write(file, privatePem(keys) + "\n" + certificate);
+        PemFile.write(file, privatePem(keys) + "\n" + certificate);
     }
 
     void save(Path clusterFolder) throws IOException {
-        PrivateFile.write(clusterFolder.resolve(ClusterFolder.AUTHORITY_KEY), privatePem(keys));
+        PemFile.write(clusterFolder.resolve(ClusterFolder.AUTHORITY_KEY), privatePem(keys));
         Files.writeString(
                 clusterFolder.resolve(ClusterFolder.AUTHORITY_CERTIFICATE),
                 certificate + "\n",
                 StandardOpenOption.CREATE_NEW,
                 StandardOpenOption.DSYNC);
+        Ownership.inherit(clusterFolder.resolve(ClusterFolder.AUTHORITY_CERTIFICATE));
     }
 
     static void requireName(String name) {
@@ -113,11 +114,12 @@ final class Authority {
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                 .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)));
         if (edition == 0) {
-            PrivateFile.write(folder.tlsKey(), privatePem(nodeKeys));
-            PrivateFile.write(folder.tlsCertificate(), issued);
+            PemFile.write(folder.tlsKey(), privatePem(nodeKeys));
+            PemFile.write(folder.tlsCertificate(), issued);
         } else {
             // In one file, so that neither a crash nor half a copy leaves a key with another's certificate.
-            PrivateFile.write(folder.tlsCertificate(), privatePem(nodeKeys) + "\n" + issued);
+            PrivateFile.closeLike(folder.tlsKey(), folder.tlsCertificate());
+            PemFile.write(folder.tlsCertificate(), privatePem(nodeKeys) + "\n" + issued);
             Files.deleteIfExists(folder.path().resolve(NodeFolder.TLS_KEY));
         }
     }

@@ -1,14 +1,15 @@
 package dev.stillframe.cluster;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Adds, rotates and revokes client keys. It edits the cluster file's text, so that the operator's comments stay. */
+/** Adds, rotates and revokes client keys. It changes only the cluster file, which each node has yet to read. */
 public final class ClientKeys {
 
     private ClientKeys() {}
@@ -40,28 +41,28 @@ public final class ClientKeys {
             throw new ClusterException(
                     "an admin key may do everything, so it cannot be limited to reads or to services");
         }
-        if (folder.config().clientKeys().stream().anyMatch(key -> key.name().equals(name))) {
-            throw new ClusterException("there is already a key named '" + name + "'");
-        }
         String secret = Keys.newBearerKey();
         var key = new ClientKey(name, ClientKey.hash(secret), admin, proofs, readsOnly, services, tables);
-        ClusterFileText.edit(folder, text -> {
+        ClusterFileText.editKeys(folder, keys -> {
+            if (keys.stream().anyMatch(other -> other.name().equals(name))) {
+                throw new ClusterException("there is already a key named '" + name + "'");
+            }
             show.accept(secret);
-            return text + ClusterFileText.of(key);
+            return Stream.concat(keys.stream(), Stream.of(key)).toList();
         });
         return secret;
     }
 
     public static void revoke(ClusterFolder folder, String name) {
-        List<ClientKey> keys = folder.config().clientKeys();
-        ClientKey revoked = named(keys, name).getFirst();
-        if (revoked.admin()
-                && keys.stream()
-                        .filter(ClientKey::admin)
-                        .allMatch(key -> key.name().equals(name))) {
-            throw new ClusterException("'" + name + "' is the only admin key. Add another first");
-        }
-        ClusterFileText.replaceTable(folder, revoked.sha256(), "");
+        ClusterFileText.editKeys(folder, keys -> {
+            var left = new ArrayList<>(keys);
+            List<ClientKey> revoked = named(keys, name);
+            left.removeAll(revoked);
+            if (revoked.getFirst().admin() && left.stream().noneMatch(ClientKey::admin)) {
+                throw new ClusterException("'" + name + "' is the only admin key. Add another first");
+            }
+            return left;
+        });
     }
 
     /**
@@ -72,47 +73,54 @@ public final class ClientKeys {
     public static void rotate(ClusterFolder folder, String name, Consumer<String> show) {
         Rotation.requireVersion(folder);
         String secret = Keys.newBearerKey();
-        ClusterFileText.edit(folder, text -> {
-            List<ClientKey> keys = named(ClusterFileText.parse(text).clientKeys(), name);
+        ClusterFileText.editKeys(folder, all -> {
+            List<ClientKey> keys = named(all, name);
             if (keys.size() > 1) {
                 throw new ClusterException("'" + name + "' has two keys already. End the old one first: `stillframe"
                         + " rotate key " + name + " --finish`");
             }
-            byte[] old = keys.getFirst().sha256();
-            String lines = ClusterFileText.quoted("sha256", HexFormat.of().formatHex(ClientKey.hash(secret)))
-                    + ClusterFileText.quoted(
-                            ClusterFile.OLD_HASH, HexFormat.of().formatHex(old));
-            String changed = replaceLine(text, old, lines);
+            ClientKey old = keys.getFirst();
+            var changed = new ArrayList<>(all);
+            changed.add(
+                    all.indexOf(old),
+                    new ClientKey(
+                            name,
+                            ClientKey.hash(secret),
+                            old.admin(),
+                            old.proofs(),
+                            old.readsOnly(),
+                            old.services(),
+                            old.tables()));
             show.accept(secret);
             ownFiles(folder)
-                    .filter(file -> holds(file, old))
-                    .forEach(file -> PrivateFile.write(successorOf(file), secret));
+                    .filter(file -> holds(file, old.sha256()))
+                    .forEach(file -> PrivateFile.write(successorOf(file), secret, file));
             return changed;
         });
     }
 
     /** Ends the older of a key's two secrets. If the folder's own file held it, that gets the newer. */
     public static void finishRotation(ClusterFolder folder, String name) {
-        ClusterFileText.edit(folder, text -> {
-            List<ClientKey> keys = named(ClusterFileText.parse(text).clientKeys(), name);
+        ClusterFileText.editKeys(folder, all -> {
+            List<ClientKey> keys = named(all, name);
             if (keys.size() == 1) {
                 throw new ClusterException(
                         "'" + name + "' has one key. Begin with `stillframe rotate key " + name + "`");
             }
             ownFiles(folder)
                     .filter(file -> holds(successorOf(file), keys.getFirst().sha256()))
-                    .forEach(file -> PrivateFile.move(successorOf(file), file));
-            return replaceLine(text, keys.getLast().sha256(), "");
+                    .forEach(ClientKeys::takeSuccessor);
+            return all.stream().filter(key -> !key.equals(keys.getLast())).toList();
         });
     }
 
-    private static String replaceLine(String text, byte[] hash, String lines) {
-        String changed = text.replaceFirst(
-                "(?im)^[ \\t]*(old_)?sha256\\s*=\\s*[\"']" + HexFormat.of().formatHex(hash) + ".*\\R?", lines);
-        if (changed.equals(text)) {
-            throw new ClusterException("put the key's sha256 on a line of its own, as `stillframe key add` does");
+    private static void takeSuccessor(Path file) {
+        PrivateFile.write(file, PrivateFile.read(successorOf(file)), successorOf(file));
+        try {
+            Files.delete(successorOf(file));
+        } catch (IOException e) {
+            throw ClusterException.of("cannot delete " + successorOf(file), e);
         }
-        return changed;
     }
 
     private static Stream<Path> ownFiles(ClusterFolder folder) {

@@ -5,7 +5,6 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Sha256;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -39,7 +38,7 @@ public final class ClusterFile {
 
     public static ClusterConfig read(Path file) {
         try {
-            return parse(Files.readString(file));
+            return parse(TextFile.read(file));
         } catch (IOException | ClusterException e) {
             throw ClusterException.of(file.toString(), e);
         }

@@ -1,40 +1,34 @@
 package dev.stillframe.cluster;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes {@code cluster.toml} with comments for the person who will edit it. No name or host needs escaping. */
 final class ClusterFileText {
     private static final String LOCK = "." + ClusterFile.NAME + ".lock";
-    private static final Pattern BEFORE_TABLE = Pattern.compile("(?m)^(?=[ \\t]*\\[)");
-
-    private static final Pattern NODE_TABLE = Pattern.compile("^\\s*\\[\\[\\s*(former_)?nodes\\s*]]");
-    private static final Pattern NUMBERED = Pattern.compile("(?m)^\\s*number\\s*=");
-    private static final Pattern OWN_COMMENT = Pattern.compile("# A Stillframe cluster\\.|# Only commands may change");
 
     private ClusterFileText() {}
 
     static String of(ClusterConfig config) {
         var text = new StringBuilder(head(config)).append(of(config.limits()));
-        config.clientKeys().forEach(key -> text.append(of(key)));
-        config.everyMember().forEach(member -> text.append(of(member, config)));
-        return text.toString();
+        return text.append(of(config.clientKeys())).append(nodes(config)).toString();
     }
 
     private static String head(ClusterConfig config) {
@@ -53,10 +47,20 @@ final class ClusterFileText {
                 .collect(joining("", "\n[limits]\n", ""));
     }
 
-    static String of(ClientKey key) {
+    /** A key that is being rotated is listed twice, and has one table. */
+    static String of(List<ClientKey> keys) {
+        return keys.stream().collect(groupingBy(ClientKey::name, LinkedHashMap::new, toList())).values().stream()
+                .map(secrets -> of(secrets.getFirst(), secrets.size() > 1 ? secrets.getLast() : null))
+                .collect(joining());
+    }
+
+    private static String of(ClientKey key, @Nullable ClientKey old) {
         return "\n[[client_keys]]\n"
                 + quoted("name", key.name())
                 + quoted("sha256", HexFormat.of().formatHex(key.sha256()))
+                + (old == null
+                        ? ""
+                        : quoted(ClusterFile.OLD_HASH, HexFormat.of().formatHex(old.sha256())))
                 + ("admin = " + key.admin() + "\n")
                 + ("proofs = " + key.proofs() + "\n")
                 + (key.tables() ? "tables = true\n" : "")
@@ -66,49 +70,40 @@ final class ClusterFileText {
                         .collect(joining(", ", "services = [", "] # empty for all\n"));
     }
 
-    private static String of(Member member, ClusterConfig config) {
-        return RosterText.of(member, config.roster().seatOf(member));
+    private static String nodes(ClusterConfig config) {
+        Roster roster = config.roster();
+        return config.everyMember().stream()
+                .map(member -> RosterText.of(member, roster.seatOf(member)))
+                .collect(joining());
     }
 
-    /**
-     * Writes the cluster's new roster and notes over the old, and returns the folder as it then is. The operator's
-     * comments stay, but for those within a table that changes.
-     */
+    /** Writes the cluster's new roster and notes over the old, and returns the folder as it then is. */
     static ClusterFolder rewrite(ClusterFolder folder, ClusterConfig changed) {
         edit(folder, text -> rewritten(text, folder.config(), changed));
         return ClusterFolder.open(folder.path());
     }
 
     private static String rewritten(String text, ClusterConfig before, ClusterConfig changed) {
-        if (!Arrays.equals(parse(text).roster().toBytes(), before.roster().toBytes())) {
+        ClusterConfig found = parse(text);
+        if (!Arrays.equals(found.roster().toBytes(), before.roster().toBytes())) {
             throw new ClusterException("another command has changed its nodes meanwhile. Try again");
         }
-        List<String> tables = BEFORE_TABLE.splitAsStream(text).toList();
-        var out = new StringBuilder();
-        tables.getFirst()
-                .lines()
-                .filter(line ->
-                        line.startsWith("#") && !OWN_COMMENT.matcher(line).lookingAt())
-                .forEach(line -> out.append(line).append("\n"));
-        out.append(head(changed)).append("\n");
-        tables.stream().skip(1).filter(NODE_TABLE.asPredicate().negate()).forEach(table -> out.append(ended(table)));
-        for (Member member : changed.everyMember()) {
-            String table = of(member, changed);
-            String mark = '"' + member.id() + '"';
-            boolean same = member.node() < before.everyMember().size()
-                    && table.equals(of(before.member(member.node()), before));
-            out.append(tables.stream()
-                    .filter(old ->
-                            same && old.contains(mark) && NUMBERED.matcher(old).find())
-                    .findFirst()
-                    .map(ClusterFileText::ended)
-                    .orElse(ended(table)));
+        Map<String, Object> written = TomlEdit.tree(text);
+        Map<String, Object> old = TomlEdit.tree(head(found) + nodes(found));
+        if (!Objects.equals(written.get("format"), old.get("format"))) {
+            // An earlier format leaves unsaid what this one spells out.
+            old = written;
+            old.keySet().removeAll(List.of("limits", "client_keys"));
         }
-        return out.toString();
+        return TomlEdit.apply(text, old, head(changed) + nodes(changed));
     }
 
-    private static String ended(String table) {
-        return table.strip() + "\n\n";
+    /** Changes the client keys as they are in the file now. */
+    static void editKeys(ClusterFolder folder, UnaryOperator<List<ClientKey>> change) {
+        edit(folder, text -> {
+            List<ClientKey> keys = parse(text).clientKeys();
+            return TomlEdit.apply(text, TomlEdit.tree(of(keys)), of(change.apply(keys)));
+        });
     }
 
     static ClusterConfig parse(String text) {
@@ -119,34 +114,14 @@ final class ClusterFileText {
         }
     }
 
-    /** Puts other text in the place of the table that holds a key or a hash. The operator's comments elsewhere stay. */
-    static void replaceTable(ClusterFolder folder, byte[] mark, String replacement) {
-        String hex = HexFormat.of().formatHex(mark);
-        edit(
-                folder,
-                text -> BEFORE_TABLE
-                        .splitAsStream(text)
-                        .map(table -> table.toLowerCase(Locale.ROOT).contains(hex) ? replacement : table)
-                        .collect(joining()));
-    }
-
     /** One edit at a time, in any process, or the slower could bring back a key that the faster has revoked. */
     static synchronized void edit(ClusterFolder folder, UnaryOperator<String> change) {
         Path file = folder.path().resolve(ClusterFile.NAME);
-        Path draft = folder.path().resolve(ClusterFile.NAME + ".new");
-        try (FileChannel turn =
-                FileChannel.open(folder.path().resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        try (FileChannel turn = Ownership.openLock(TextFile.target(file).resolveSibling(LOCK))) {
             turn.lock();
-            Files.deleteIfExists(draft);
-            Files.writeString(
-                    draft,
-                    change.apply(Files.readString(file)),
-                    StandardOpenOption.CREATE_NEW,
-                    StandardOpenOption.DSYNC);
-            Files.setPosixFilePermissions(draft, Files.getPosixFilePermissions(file));
-            ClusterFile.read(draft); // Running nodes will read it, so it must be sound before it takes the name.
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            DataFolder.sync(folder.path());
+            String changed = change.apply(TextFile.read(file));
+            parse(changed); // Running nodes will read it, so it must be sound.
+            TextFile.write(file, changed);
         } catch (IOException e) {
             throw ClusterException.of("cannot change " + file, e);
         }

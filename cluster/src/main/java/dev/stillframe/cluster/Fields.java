@@ -54,6 +54,10 @@ public final class Fields {
         };
     }
 
+    Map<?, ?> values() {
+        return values;
+    }
+
     public List<String> keys() {
         return values.keySet().stream().map(String::valueOf).toList();
     }

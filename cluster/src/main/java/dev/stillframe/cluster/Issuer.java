@@ -42,6 +42,7 @@ final class Issuer {
                 }
             }
             folder.create(signingKey);
+            Ownership.inherit(folder.path());
             if (authority != null) {
                 authority.issue(folder, edition);
                 PrivateFile.write(

@@ -48,12 +48,16 @@ final class NewCluster {
             if (seed != null) {
                 seed.accept(folder);
             }
+            for (Member member : folder.config().members()) {
+                Ownership.inherit(folder.node(member.node()).path());
+            }
             DataFolder.sync(path); // Or the file could outlast a loss of power that the keys and folders do not.
             Files.writeString(
                     path.resolve(ClusterFile.NAME),
                     ClusterFileText.of(folder.config()),
                     StandardOpenOption.CREATE_NEW,
                     StandardOpenOption.DSYNC);
+            Ownership.inherit(path.resolve(ClusterFile.NAME));
             DataFolder.sync(path);
             return folder;
         } catch (IOException | GeneralSecurityException | ExecutionException | InterruptedException e) {

@@ -1,5 +1,7 @@
 package dev.stillframe.cluster;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.ByteArrayInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import java.util.regex.Pattern;
 public final class PemFile {
     static final String KEY = "PRIVATE KEY";
     static final String CERTIFICATE = "CERTIFICATE";
+    private static final Pattern BLOCK = Pattern.compile("-----BEGIN [^-]*-----[^-]*-----END [^-]*-----\n?");
 
     private PemFile() {}
 
@@ -60,6 +63,18 @@ public final class PemFile {
     static String text(String label, byte[] der) {
         String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
         return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----";
+    }
+
+    /** Puts the blocks of {@code text} in the place of the file's. The comments around those stay. */
+    static void write(Path pem, String text) {
+        String blocks = BLOCK.matcher(text)
+                .results()
+                .map(block -> block.group().strip() + "\n")
+                .collect(joining());
+        String old = Files.exists(pem) ? PrivateFile.read(pem) + "\n" : "";
+        String[] comments = BLOCK.split(old, -1);
+        comments[0] = comments.length > 1 ? comments[0] + blocks : blocks;
+        PrivateFile.write(pem, String.join("", comments).strip());
     }
 
     static boolean holds(Path pem, String label) {

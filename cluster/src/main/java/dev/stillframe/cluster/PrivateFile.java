@@ -1,52 +1,54 @@
 package dev.stillframe.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 
-/** A small text file that only its owner can read, such as a key. */
+/** A small text file such as a key, which only its owner can read unless the operator has opened it to others. */
 public final class PrivateFile {
     static final FileAttribute<?> OWNER_ONLY =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
     private PrivateFile() {}
 
-    /** Replaces the file at once, and never lets it be seen half written or by anyone else. */
+    /** Writes a {@link TextFile}, with the byte order mark and the line endings that it had. */
     public static void write(Path file, String text) {
+        write(file, text, file);
+    }
+
+    /** A file that is new is open to the same users as {@code model}. */
+    static void write(Path file, String text, Path model) {
         try {
-            Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".draft", "", OWNER_ONLY);
-            try (FileChannel channel = FileChannel.open(draft, WRITE)) {
-                ByteBuffer bytes = UTF_8.encode(text + "\n");
-                while (bytes.hasRemaining()) {
-                    channel.write(bytes);
-                }
-                channel.force(false);
-            }
-            Files.move(draft, file, ATOMIC_MOVE);
+            Ownership.requireOwnTarget(file, TextFile.target(file));
+            String old = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+            String lines = (text + "\n").replace("\n", TextFile.newlineOf(old));
+            TextFile.write(file, old.startsWith("\uFEFF") ? "\uFEFF" + lines : lines, model);
         } catch (IOException e) {
             throw ClusterException.of("cannot write " + file, e);
         }
     }
 
-    static void move(Path from, Path to) {
-        try {
-            Files.move(from, to, ATOMIC_MOVE);
-        } catch (IOException e) {
-            throw ClusterException.of("cannot write " + to, e);
+    /** Before a secret moves from one file into another, which must not show it to more users. */
+    static void closeLike(Path model, Path file) throws IOException {
+        if (Files.exists(model)
+                && Files.exists(file)
+                && !Files.getPosixFilePermissions(model).containsAll(Files.getPosixFilePermissions(file))) {
+            Ownership.requireOwnTarget(file, TextFile.target(file));
+            Files.setPosixFilePermissions(file, Files.getPosixFilePermissions(model));
+            Ownership.copy(model, TextFile.target(file));
         }
     }
 
     public static String read(Path file) {
         try {
-            return Files.readString(file).replace("\uFEFF", "").strip();
+            return TextFile.read(file)
+                    .replace("\uFEFF", "")
+                    .replace("\r\n", "\n")
+                    .strip();
         } catch (IOException e) {
             throw ClusterException.of("cannot read " + file.getFileName(), e);
         }

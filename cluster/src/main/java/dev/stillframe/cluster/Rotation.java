@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -135,7 +134,7 @@ public final class Rotation {
             trustAlso(next);
             next.saveWhole(folder.path().resolve(ClusterFolder.AUTHORITY_KEY));
             int edition = reissue(next);
-            publish(next.certificate());
+            PemFile.write(folder.authorityCertificate(), next.certificate());
             refuseOlderThan(edition, next.certificate());
             Files.delete(nextAuthority);
         });
@@ -144,15 +143,8 @@ public final class Rotation {
     private void trustAlso(Authority next) throws IOException, GeneralSecurityException {
         String known = PrivateFile.read(folder.authorityCertificate());
         String both = known.contains(next.certificate()) ? known : known + "\n" + next.certificate();
-        publish(both);
-        step("accept the new authority", node -> PrivateFile.write(node.authorityCertificate(), both));
-    }
-
-    /** Changes the clients' {@code ca.pem}, which is no secret. */
-    private void publish(String authorities) throws IOException {
-        var permissions = Files.getPosixFilePermissions(folder.authorityCertificate());
-        PrivateFile.write(folder.authorityCertificate(), authorities);
-        Files.setPosixFilePermissions(folder.authorityCertificate(), permissions);
+        PemFile.write(folder.authorityCertificate(), both);
+        step("accept the new authority", node -> PemFile.write(node.authorityCertificate(), both));
     }
 
     private int reissue(Authority authority) throws IOException, GeneralSecurityException {
@@ -163,8 +155,11 @@ public final class Rotation {
 
     private void refuseOlderThan(int edition, String authorities) throws IOException, GeneralSecurityException {
         step("refuse the old certificates", node -> {
-            PrivateFile.write(node.authorityCertificate(), authorities);
-            PrivateFile.write(node.path().resolve(NodeFolder.OLDEST_EDITION), Integer.toString(edition));
+            PemFile.write(node.authorityCertificate(), authorities);
+            PrivateFile.write(
+                    node.path().resolve(NodeFolder.OLDEST_EDITION),
+                    Integer.toString(edition),
+                    node.path().resolve(NodeFolder.CLUSTER_SECRET));
         });
     }
 
@@ -199,8 +194,7 @@ public final class Rotation {
                         + node.member().id() + " into " + folder.path() + ", without its data");
             }
         }
-        try (FileChannel turn = FileChannel.open(
-                folder.path().resolve(".rotate.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        try (FileChannel turn = Ownership.openLock(folder.path().resolve(".rotate.lock"))) {
             if (turn.tryLock() == null) {
                 throw new ClusterException("another rotation is running");
             }

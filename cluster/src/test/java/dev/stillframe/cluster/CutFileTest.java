@@ -14,7 +14,7 @@ class CutFileTest {
         String before =
                 ClusterFileText.of(ClusterPlan.loopback(1, 1, 7000).create(dir).config());
         var key = new ClientKey("auditor", ClientKey.hash("secret"), false, false, true, List.of("reports"));
-        String whole = before + ClusterFileText.of(key);
+        String whole = before + ClusterFileText.of(List.of(key));
 
         for (int length = before.length(); length <= whole.length(); length++) {
             assertThat(keysOf(whole.substring(0, length)))
