@@ -49,7 +49,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ReaderCommand.class,
             GroupCommand.class,
             ReplicasCommand.class,
-            UpgradeCommand.class,
             ReplaceCommand.class,
             ForceElectionCommand.class,
             PrepareCommand.class,

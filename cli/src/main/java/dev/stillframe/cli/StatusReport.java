@@ -13,6 +13,7 @@ import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,7 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
 
     ObjectNode json() {
         ObjectNode report = JsonNodeFactory.instance.objectNode();
-        report.put("epoch", config.topology().epoch())
-                .put("cluster_version", config.topology().version());
+        report.put("epoch", config.topology().epoch()).put("cluster_version", Version.CURRENT);
         var list = report.putArray("nodes");
         for (NodeStatus node : nodes) {
             Member member = node.member();
@@ -101,10 +101,6 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
             lines.add("This cluster.toml is out of date: the cluster has changed since. Get the latest copy.");
         } else if (!config.changes().unfinished().isEmpty()) {
             lines.add(Changes.adviceToRepeat(config.changes().unfinished()));
-        }
-        if (nodes.stream().allMatch(node -> node.newestVersion() > topology.version())) {
-            lines.add(
-                    "Every node runs a newer release. `stillframe upgrade` puts it to use, and rules out going back.");
         }
         return lines;
     }

@@ -71,11 +71,11 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
     private static Topology topology(Fields fields, Fields digests) {
         Topology shape = ClusterFile.shape(fields);
         int founding = (int) fields.number("founding_groups", 1, shape.groupBound());
-        int version = (int) fields.number("version", Version.oldest(), Version.newest());
+        fields.number("version", 2, Version.CURRENT);
         return Restoration.topologyOf(
                 shape.groupBound(),
                 shape.replicas(),
-                version,
+                Version.CURRENT,
                 founding,
                 group -> digests.has(Topology.groupName(group)));
     }
@@ -86,21 +86,13 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
 
     /** Checks the copies, and only then writes the manifest. Returns how many messages were in flight. */
     public long finish() {
-        long inFlight = check(this::requireKnownVersion);
+        long inFlight = check(_ -> {});
         try {
             writeManifest();
         } catch (IOException e) {
             throw ClusterException.of("cannot write a backup to " + path, e);
         }
         return inFlight;
-    }
-
-    /** Its restored cluster would run under a version that cannot keep what it holds. */
-    private void requireKnownVersion(Header header) {
-        if (header.regime().version() > topology.version()) {
-            throw new ClusterException(
-                    "this copy of cluster.toml is from before `stillframe upgrade`. Back up again, with the one that was last changed");
-        }
     }
 
     /** Reads and checks every group's state, one at a time. */
@@ -172,7 +164,7 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
                 "# A backup of a Stillframe cluster. `stillframe restore` makes a new one from it.\n");
         text.append("format = " + FORMAT + "\nframe = " + frame + "\n");
         text.append("groups = " + topology.groupBound() + "\nreplicas = " + topology.voting() + "\n");
-        text.append("founding_groups = " + topology.foundingGroups() + "\nversion = " + topology.version() + "\n");
+        text.append("founding_groups = " + topology.foundingGroups() + "\nversion = " + Version.CURRENT + "\n");
         text.append("\n[digests]\n");
         for (int group : topology.groupNumbers()) {
             text.append(Topology.groupName(group) + " = \"" + HexFormat.of().formatHex(digestOf(group)) + "\"\n");

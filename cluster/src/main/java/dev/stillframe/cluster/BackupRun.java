@@ -31,7 +31,7 @@ public final class BackupRun {
 
     /** The backup holds every update that was acknowledged before this call. The folder must be new or empty, and is a backup once {@link Backup#finish} has returned. */
     public static Backup take(ClusterFolder cluster, Path path) {
-        try (var admin = new AdminClient(cluster)) {
+        try (var admin = new AdminClient(cluster.requireUpgraded())) {
             return new BackupRun(cluster.config(), admin, path).take();
         } catch (IOException e) {
             throw ClusterException.of("cannot write a backup to " + path, e);

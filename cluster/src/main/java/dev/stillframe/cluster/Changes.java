@@ -2,7 +2,6 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,30 +86,6 @@ public record Changes(
         } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
             throw table.wrong("seats", "as the command wrote it");
         }
-    }
-
-    /** {@link #from}, or what the file's topology came of, for the commands that note none: {@code upgrade}, and 0.2.0's {@code group add}. */
-    public @Nullable Topology begunFrom(Topology now) {
-        if (unfinished.equals(Growth.UPGRADE) && now.epoch() > 0 && Version.runsUnder(now.version() - 1)) {
-            return new Topology(
-                    now.epoch() - 1,
-                    now.version() - 1,
-                    now.foundingGroups(),
-                    now.replicas(),
-                    now.voting(),
-                    now.seats());
-        }
-        int before = now.nodes() - moving.size();
-        if (from != null
-                || !unfinished.equals(Growth.ADD_GROUPS)
-                || now.epoch() == 0
-                || moving.isEmpty()
-                || moving.getFirst() != before
-                || !moving.stream().allMatch(now::hasNode)) {
-            return from;
-        }
-        List<Seat> seats = List.copyOf(now.seats().subList(0, before));
-        return new Topology(now.epoch() - 1, now.version(), now.foundingGroups(), now.replicas(), now.voting(), seats);
     }
 
     Changes from(@Nullable Topology earlier) {

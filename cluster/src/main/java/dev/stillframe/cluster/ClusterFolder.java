@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,26 @@ public record ClusterFolder(Path path, ClusterConfig config) {
                     + ". `stillframe init` or `stillframe dev` makes one");
         }
         return new ClusterFolder(path, ClusterFile.read(path.resolve(ClusterFile.NAME)));
+    }
+
+    /** The cluster version in its file. It becomes this release's when {@code stillframe upgrade} decides to go on. */
+    public int recordedVersion() {
+        Path file = path.resolve(ClusterFile.NAME);
+        try {
+            return RosterText.versionOf(ClusterFile.fields(Files.readString(file)));
+        } catch (IOException e) {
+            throw ClusterException.of(file.toString(), e);
+        }
+    }
+
+    /** For a command that writes what an earlier release could not read. */
+    ClusterFolder requireUpgraded() {
+        if (recordedVersion() < Version.CURRENT) {
+            throw new ClusterException("this cluster.toml is from before `stillframe upgrade` to " + Version.release()
+                    + ". While the cluster runs an earlier release, use that release's command. Otherwise run"
+                    + " `stillframe upgrade` in this folder first");
+        }
+        return this;
     }
 
     /** Deletes a throw-away cluster, with all its data. */

@@ -2,7 +2,6 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.ledger.EpochRegister;
 import java.io.IOException;
@@ -38,7 +37,7 @@ final class Epochs implements AutoCloseable {
 
     Epochs(Path path, Watch watch) {
         this.watch = watch;
-        this.lock = lock(ClusterFolder.open(path));
+        this.lock = lock(ClusterFolder.open(path).requireUpgraded());
         try {
             this.folder = ClusterFolder.open(path);
             this.admin = new AdminClient(folder);
@@ -87,24 +86,8 @@ final class Epochs implements AutoCloseable {
             throw outOfDate();
         }
         admin.requireKnownMachines(nodes);
-        if (config().changes().unfinished().equals(Growth.UPGRADE)) {
-            // The nodes may not yet run under a version that can agree, and nothing else may begin.
-            return nodes;
-        }
-        if (canAgree()) {
-            takeOver(command, agreement().latest());
-        } else if (!command.equals(Growth.UPGRADE)) {
-            throw new ClusterException(
-                    "this cluster runs under version " + topology().version()
-                            + ", which cannot agree on a change of its nodes. Run `stillframe upgrade` first,"
-                            + " or use the command of Stillframe 0.2.0");
-        }
+        takeOver(command, agreement().latest());
         return nodes;
-    }
-
-    /** The upgrade to this version needs no agreement: it is the only change allowed, and the same whoever makes it. */
-    private boolean canAgree() {
-        return topology().version() >= Version.THIRD;
     }
 
     private EpochAgreement agreement() {
@@ -157,8 +140,8 @@ final class Epochs implements AutoCloseable {
                 .toList();
         var signingKeys = new HashMap<Integer, byte[]>();
         moving.stream().filter(next::hasNode).forEach(node -> signingKeys.put(node, Keys.newKey()));
-        // An undoing keeps the starting point of what it undoes. The release before an upgrade could not read the note.
-        Changes noted = notes.from() == null && next.version() == before.version() ? notes.from(before) : notes;
+        // An undoing keeps the starting point of what it undoes.
+        Changes noted = notes.from() == null ? notes.from(before) : notes;
         ClusterConfig changed = config().with(where.seat(config(), next, signingKeys))
                 .with(noted.moving(
                         Stream.concat(moving.stream(), stillJoining.stream().map(Member::node))
@@ -169,7 +152,7 @@ final class Epochs implements AutoCloseable {
             writeNodes(new ClusterFolder(folder.path(), changed), signingKeys);
         }
         ProposedEpoch proposed = ProposedEpoch.of(changed);
-        ProposedEpoch agreed = canAgree() ? agreement().propose(proposed) : proposed;
+        ProposedEpoch agreed = agreement().propose(proposed);
         if (!agreed.equals(proposed)) {
             // After a later epoch it cannot tell whether this one was its own, and the keys may be needed.
             if (agreed.epoch() == proposed.epoch()) {

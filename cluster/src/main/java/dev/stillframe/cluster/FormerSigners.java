@@ -1,7 +1,6 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Limit;
-import dev.stillframe.core.base.cluster.Version;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -46,8 +45,7 @@ final class FormerSigners {
                 .filter(key -> !notes.keyEnds().containsKey(key))
                 .toList();
         boolean openSize = notes.formerSizes().stream().anyMatch(size -> size.untilStamp() == Long.MAX_VALUE);
-        // The release before could not read the note.
-        if ((keys.isEmpty() && !openSize) || config.topology().version() < Version.THIRD) {
+        if (keys.isEmpty() && !openSize) {
             return notes;
         }
         OptionalLong clock = clocks(config, admin).max();

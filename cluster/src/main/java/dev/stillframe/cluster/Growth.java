@@ -3,7 +3,6 @@ package dev.stillframe.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -11,12 +10,10 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Changes a running cluster's readers, groups, replicas and version. Each method returns when its change is in effect.
+ * Changes a running cluster's readers, groups and replicas. Each method returns when its change is in effect.
  * Called again after a failure, it finishes that change and makes no second one.
  */
 public final class Growth implements AutoCloseable {
-    static final String UPGRADE = "upgrade";
-
     static final String ADD_GROUPS = "group add";
     private static final String ADD_READERS = "reader add";
     private static final String RESIZE = "replicas ";
@@ -171,47 +168,6 @@ public final class Growth implements AutoCloseable {
             require(!AdminClient.isLasting(e), ClusterException.reason(e));
             return List.of(ClusterException.reason(e));
         }
-    }
-
-    /** Records the next cluster version. Returns false if the nodes have none to go on to. */
-    public boolean upgrade() {
-        List<NodeStatus> nodes = epochs.requireCurrent(UPGRADE);
-        boolean resumed = config().changes().unfinished().equals(UPGRADE);
-        int next = topology().version() + (resumed ? 0 : 1);
-        // Until the first node has taken it, any may have gone back.
-        if (!resumed
-                || nodes.stream().allMatch(node -> node.epoch() < topology().epoch())) {
-            List<String> behind = nodes.stream()
-                    .filter(node -> node.newestVersion() < next)
-                    .map(node -> node.member().id())
-                    .toList();
-            if (!resumed && behind.size() == nodes.size()) {
-                return false;
-            }
-            require(
-                    behind.isEmpty(),
-                    "every node must answer, and run the new release. These do not: " + Watch.some(behind));
-            require(
-                    Version.runsUnder(next),
-                    "this is Stillframe " + Version.release() + ". Use the new release's command");
-            requireCertifiedGenerations(nodes);
-        }
-        change(UPGRADE, Newcomers.BESIDE_THE_REST, () -> NextEpoch.upgrade(topology()));
-        return true;
-    }
-
-    /** From cluster version 3, peers would take such a node for the machine whose place it took. */
-    private void requireCertifiedGenerations(List<NodeStatus> nodes) {
-        List<String> lacking = nodes.stream()
-                .filter(node -> config().tls()
-                        && node.certifiedGeneration() < node.member().generation())
-                .map(node -> node.member().id())
-                .toList();
-        require(
-                lacking.isEmpty(),
-                "these nodes took another machine's place, and their certificates do not say so: " + Watch.some(lacking)
-                        + ". Run `stillframe rotate certificates --renamed` where their folders are, copy the folders"
-                        + " to their hosts, and run this again");
     }
 
     /** Takes every group to this many replicas, from wherever an earlier try has left them. */

@@ -56,7 +56,7 @@ public record Identity(
                 topology.epoch(),
                 topology.groupNumbers().size(),
                 topology.replicas(),
-                topology.version(),
+                Version.CURRENT,
                 inferred);
     }
 
@@ -125,7 +125,7 @@ public record Identity(
         return "identity-" + cluster + "-" + node + "-used.toml";
     }
 
-    /** Release 0.2.0 refuses a file that names a version. */
+    /** Release 0.2.0 refuses a file that names a version, and may yet have to run on this data. */
     private void write(DataFolder data, String name) throws IOException {
         String text = """
                 # Whose data this is.
@@ -138,7 +138,7 @@ public record Identity(
                 replicas = %s
                 inferred = %s
                 """.formatted(FORMAT, cluster, node, foundingGroups, epoch, groups, replicas, inferred);
-        data.writeText(name, version < Version.THIRD ? text : text + "version = " + version + "\n");
+        data.writeText(name, version <= 2 ? text : text + "version = " + version + "\n");
     }
 
     private static Identity read(DataFolder data, String name) throws IOException {
@@ -151,15 +151,17 @@ public record Identity(
                 fields.number("epoch", 0, Long.MAX_VALUE),
                 (int) fields.number("groups", 1, Topology.MOST_GROUPS),
                 (int) fields.number("replicas", 1, Topology.MOST_REPLICAS),
-                fields.has("version")
-                        ? (int) fields.number("version", Version.FIRST, Integer.MAX_VALUE)
-                        : Version.FIRST,
+                RosterText.versionOf(fields),
                 fields.flag("inferred"));
         fields.done();
         return identity;
     }
 
     private void requireFits(Identity told) {
+        if (version > told.version) {
+            throw new ClusterException("this data is of cluster version " + version + ", and Stillframe "
+                    + Version.release() + " runs only under " + told.version);
+        }
         if (!cluster.equals(told.cluster)) {
             throw new ClusterException(
                     "this data was written by another cluster, whose cluster.key differs." + " " + START_AFRESH
@@ -170,11 +172,10 @@ public record Identity(
                     + " its own, or none: it will then copy its group's state");
         }
         if (foundingGroups != told.foundingGroups
-                || (epoch == told.epoch
-                        && (groups != told.groups || replicas != told.replicas || version != told.version))) {
+                || (epoch == told.epoch && (groups != told.groups || replicas != told.replicas))) {
             throw new ClusterException("this data was written for " + shape() + ", and cluster.toml says "
-                    + told.shape() + ". Put the file back as it was, and use `stillframe group add`,"
-                    + " `stillframe replicas` or `stillframe upgrade`"
+                    + told.shape() + ". Put the file back as it was, and use `stillframe group add`"
+                    + " or `stillframe replicas`"
                     + (inferred
                             ? ". If the file was wrong when this node was upgraded, and is right now, correct both identity files"
                             : ""));
@@ -182,7 +183,6 @@ public record Identity(
     }
 
     private String shape() {
-        return "groups = " + groups + ", replicas = " + replicas + ", founding_groups = " + foundingGroups
-                + ", version = " + version;
+        return "groups = " + groups + ", replicas = " + replicas + ", founding_groups = " + foundingGroups;
     }
 }

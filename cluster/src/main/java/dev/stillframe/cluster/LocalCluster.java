@@ -161,11 +161,7 @@ public final class LocalCluster implements AutoCloseable {
         start(node, options);
     }
 
-    public void start(int node, Options own) {
-        start(node, own, Installation.current());
-    }
-
-    public synchronized void start(int node, Options own, Installation release) {
+    public synchronized void start(int node, Options own) {
         if (closed) {
             throw new ClusterException("the cluster has been stopped");
         }
@@ -174,7 +170,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         var arguments = new ArrayList<>(List.of("node", folder.node(node).path().toString()));
         arguments.addAll(own.arguments());
-        ProcessBuilder builder = release.command(arguments);
+        ProcessBuilder builder = Installation.current().command(arguments);
         builder.environment()
                 .merge(Installation.JAVA_OPTIONS, jvmFlags(node, own), (users, ours) -> ours + " " + users);
         try {

@@ -1,12 +1,10 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Secrets;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
-import dev.stillframe.core.group.log.Log;
 import dev.stillframe.core.group.log.Vote;
 import dev.stillframe.core.replica.Replica;
 import java.io.IOException;
@@ -62,9 +60,6 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
             } else if (config.topology().isVoter(member.node())) {
                 Replica.format(data);
             }
-            if (config.topology().version() < Version.THIRD && data.list().contains(Vote.FIRST_FILE)) {
-                Log.exposeFirstVote(data);
-            }
             Identity.issue(this, data);
         } catch (IOException e) {
             throw ClusterException.of("cannot write " + data(), e);
@@ -75,12 +70,7 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
     void noteBegun() {
         try {
             if (Files.isWritable(data())) {
-                Path first = data().resolve(Vote.FIRST_FILE);
-                Path exposed = data().resolve(Vote.FILE);
-                if (Files.exists(first) && Files.exists(exposed) && Files.mismatch(first, exposed) < 0) {
-                    Files.delete(exposed);
-                }
-                Files.deleteIfExists(first);
+                Files.deleteIfExists(data().resolve(Vote.FIRST_FILE));
             }
         } catch (IOException e) {
             throw ClusterException.of("cannot change " + data(), e);

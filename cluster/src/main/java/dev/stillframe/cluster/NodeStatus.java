@@ -147,7 +147,7 @@ public record NodeStatus(Member member, JsonNode json) {
         return json.path("settled_epoch").asLong(-1);
     }
 
-    /** The newest cluster version that its release runs under, or 0 if it is down. */
+    /** The cluster version of its release, or 0 if it is down or does not say. */
     public int newestVersion() {
         return json.path("newest_cluster_version").asInt();
     }
@@ -170,7 +170,7 @@ public record NodeStatus(Member member, JsonNode json) {
                 .toList();
     }
 
-    /** How often the shards of its group have moved, or -1 from a node of release 0.2.0. */
+    /** How often the shards of its group have moved, or -1 if it does not say. */
     long shardMoves() {
         return json.path("gauges").path("shard_moves").asLong(-1);
     }

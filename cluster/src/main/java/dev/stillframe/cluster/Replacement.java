@@ -30,12 +30,11 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
         if (voter && cluster.config().topology().replicas() == 1) {
             throw new ClusterException(id + " has no peer to take its state from. Use `stillframe restore`");
         }
-        try (var admin = new AdminClient(cluster)) {
+        try (var admin = new AdminClient(cluster.requireUpgraded())) {
             List<NodeStatus> nodes =
                     admin.requireCurrent(admin.survey(cluster.config().members()));
             var issuer = new Issuer(cluster, nodes);
             requireNoGroupAwaited(cluster.config(), nodes);
-            requireReleasesFit(cluster.config(), nodes);
             List<NodeStatus> group =
                     admin.status(voter ? cluster.config().membersOf(groupOf(cluster, old)) : List.of(old));
             if (group.stream().anyMatch(node -> node.member().node() == old.node() && !node.isDown())) {
@@ -96,7 +95,7 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
 
     /** The file's epoch, unless its command has yet to tell the nodes. Only that command knows when it may begin. */
     private static Topology running(ClusterConfig config, List<NodeStatus> nodes, Member old) {
-        Topology from = config.changes().begunFrom(config.topology());
+        Topology from = config.changes().from();
         if (from == null || !from.hasNode(old.node())) {
             return config.topology();
         }
@@ -118,19 +117,6 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
         if (config.changes().unfinished().equals("group add") && !begun && awaited) {
             throw new ClusterException(
                     "`stillframe group add` has not finished. Start its nodes, or undo it with `stillframe group remove`");
-        }
-    }
-
-    /** The file that it leaves for every host has the new version. Since `upgrade` wrote that, a node may have gone back. */
-    static void requireReleasesFit(ClusterConfig config, List<NodeStatus> nodes) {
-        List<String> behind = nodes.stream()
-                .filter(node -> !node.isDown()
-                        && node.newestVersion() < config.topology().version())
-                .map(node -> node.member().id())
-                .toList();
-        if (config.changes().unfinished().equals(Growth.UPGRADE) && !behind.isEmpty()) {
-            throw new ClusterException("`stillframe upgrade` has not finished. First restart"
-                    + " these nodes on the new release: " + Watch.some(behind));
         }
     }
 

@@ -75,9 +75,7 @@ public record Roster(Topology topology, List<Member> everyMember) {
                     && (own.generation() != theirs.generation() || Arrays.equals(own.publicKey(), theirs.publicKey()));
         }
         if (other.epoch() == topology.epoch()) {
-            agree &= other.nodeNumbers().equals(topology.nodeNumbers())
-                    && other.voting() == topology.voting()
-                    && other.version() == topology.version();
+            agree &= other.nodeNumbers().equals(topology.nodeNumbers()) && other.voting() == topology.voting();
         }
         if (!agree) {
             throw new ClusterException("two accounts of the cluster disagree: " + topology + ", and " + other

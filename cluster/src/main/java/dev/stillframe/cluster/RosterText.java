@@ -36,7 +36,7 @@ final class RosterText {
                 voting = %s # of each group's replicas
                 founding_groups = %s
                 epoch = %s
-                version = %s # the cluster's, which `stillframe upgrade` raises
+                version = %s # the cluster's. Only `stillframe upgrade` may raise it
                 """.formatted(
                         FORMAT,
                         topology.groupNumbers().size(),
@@ -44,7 +44,7 @@ final class RosterText {
                         topology.voting(),
                         topology.foundingGroups(),
                         topology.epoch(),
-                        topology.version());
+                        Version.CURRENT);
     }
 
     static String of(Member member, Seat seat) {
@@ -80,11 +80,16 @@ final class RosterText {
         return roster;
     }
 
+    /** The cluster version that a file records, or 1 if it is from before there were any. An older file's nodes mean what they did. */
+    static int versionOf(Fields file) {
+        return file.has("version") ? (int) file.number("version", 2, Integer.MAX_VALUE) : 1;
+    }
+
     private static Roster readNumbered(Fields file, Topology shape, boolean tls) {
-        int version = (int) file.number("version", Version.FIRST, Integer.MAX_VALUE);
-        if (!Version.runsUnder(version)) {
+        int version = versionOf(file);
+        if (version > Version.CURRENT) {
             throw new ClusterException("the cluster has recorded version " + version + ", and Stillframe "
-                    + Version.release() + " runs only under " + Version.oldest() + " to " + Version.newest());
+                    + Version.release() + " runs only under " + Version.CURRENT);
         }
         var listed = new TreeMap<Integer, Listed>();
         int count = file.tables("nodes").size() + file.tables("former_nodes").size();
@@ -103,7 +108,7 @@ final class RosterText {
         try {
             var topology = new Topology(
                     epoch,
-                    version,
+                    Version.CURRENT,
                     (int) file.number("founding_groups", 1, Topology.MOST_GROUPS),
                     shape.replicas(),
                     voting,
@@ -146,11 +151,10 @@ final class RosterText {
         }
         var members = new ArrayList<>(byNode.values());
         int hosts = (int) members.stream().map(Member::host).distinct().count();
-        var first = new Topology(0, Version.FIRST, shape.groupCount(), shape.replicas(), shape.voting(), shape.seats());
         return new Roster(
                 ReaderChoice.addFollowers(
-                        first,
-                        ReaderChoice.usualCount(first, hosts),
+                        shape,
+                        ReaderChoice.usualCount(shape, hosts),
                         node -> members.get(node).host()),
                 List.copyOf(members));
     }

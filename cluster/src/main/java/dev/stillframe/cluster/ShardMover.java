@@ -1,6 +1,5 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.base.cluster.Version;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -9,18 +8,14 @@ import java.util.function.Supplier;
 public final class ShardMover {
     private final LeaderCalls leaders;
 
-    /** A leader of 0.2.0 takes every request as one to begin. */
-    private final boolean canFollow;
-
     public ShardMover(ClusterConfig config, AdminClient admin, Consumer<String> progress) {
         this.leaders = new LeaderCalls(config, admin, progress);
-        this.canFollow = config.topology().version() >= Version.THIRD;
     }
 
     /** Returns once the shard takes updates in that group, and fails if the move is undone meanwhile. */
     public void move(String shard, int to) {
         var begun = new AtomicBoolean();
-        Supplier<String> path = () -> "/v1/admin/move?to=" + to + (canFollow && begun.get() ? "&follow=1" : "");
+        Supplier<String> path = () -> "/v1/admin/move?to=" + to + (begun.get() ? "&follow=1" : "");
         leaders.follow("the move of " + shard, to, path, shard, reply -> switch (reply.path("stage")
                 .asText()) {
             case "done" -> null;

@@ -51,7 +51,7 @@ class ShardWatchTest {
         serve(folder.config(), 0, 200);
 
         try (var admin = new AdminClient(folder)) {
-            // Its first look is at a node of release 0.2.0, which has no such gauge.
+            // Its first look is at a node that gives no such gauge.
             var watch = new ShardWatch(folder.config(), admin);
             gauges = "{\"shard_moves\":1}";
             assertThat(watch.changedGroups()).isEmpty();

@@ -8,7 +8,6 @@ import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.Roster;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -56,11 +55,9 @@ record RosterFile(NodeFolder folder, DataFolder data) {
         if (!folder.config().changes().unfinished().isEmpty()) {
             roster = heldBack(roster, heard == null ? kept : heard);
         }
-        // Under an older version, the first epoch can be followed only by the upgrade.
-        if (roster.topology().epoch() > 0 || roster.topology().version() >= Version.THIRD) {
-            if (kept == null || !Arrays.equals(kept.toBytes(), roster.toBytes())) {
-                keep(roster);
-            }
+        boolean pinsGroups = roster.topology().epoch() > 0 || Identity.firstReplicas(data) > 0;
+        if (pinsGroups && (kept == null || !Arrays.equals(kept.toBytes(), roster.toBytes()))) {
+            keep(roster);
         }
         data.delete(NEXT);
         requireOwnSeat(roster);
@@ -75,7 +72,7 @@ record RosterFile(NodeFolder folder, DataFolder data) {
      * held back: they have no vote yet, and an old disk that did not know of them could serve without asking them.
      */
     private Roster heldBack(Roster roster, @Nullable Roster known) {
-        Topology begun = folder.config().changes().begunFrom(folder.config().topology());
+        Topology begun = folder.config().changes().from();
         if (known != null && (begun == null || known.topology().epoch() >= begun.epoch())) {
             begun = known.topology();
         }

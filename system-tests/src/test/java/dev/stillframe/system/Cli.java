@@ -13,12 +13,8 @@ import java.util.concurrent.CompletableFuture;
 /** One finished run of the {@code stillframe} command. */
 record Cli(int status, String out, String err) {
     static Process start(Object... arguments) {
-        return startOn(Installation.current(), arguments);
-    }
-
-    private static Process startOn(Installation release, Object[] arguments) {
-        ProcessBuilder command =
-                release.command(Arrays.stream(arguments).map(String::valueOf).toList());
+        ProcessBuilder command = Installation.current()
+                .command(Arrays.stream(arguments).map(String::valueOf).toList());
         command.environment().put(Installation.JAVA_OPTIONS, "-XX:TieredStopAtLevel=1");
         try {
             return command.start();
@@ -28,11 +24,7 @@ record Cli(int status, String out, String err) {
     }
 
     static Cli run(Object... arguments) {
-        return runOn(Installation.current(), arguments);
-    }
-
-    static Cli runOn(Installation release, Object... arguments) {
-        Process process = startOn(release, arguments);
+        Process process = start(arguments);
         var err = CompletableFuture.supplyAsync(() -> text(process.getErrorStream()));
         String out = text(process.getInputStream());
         return new Cli(process.onExit().join().exitValue(), out, err.join());

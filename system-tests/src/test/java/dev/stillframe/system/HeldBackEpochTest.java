@@ -4,7 +4,6 @@ import static dev.stillframe.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.Growth;
@@ -62,27 +61,6 @@ class HeldBackEpochTest {
             nodes.follow();
             Cli.run("group", "add", "--cluster", nodes.folder().path()).output();
             assertThat(nodes.admin().status(1).epoch()).isOne();
-        }
-    }
-
-    @Test
-    void norDoesAStartBesideTheFileOfTheLastReleaseWhichNamesNoEarlierEpoch() throws IOException {
-        var plan = TestCluster.plan(1, 1).withFirstPort(FreePorts.find(4));
-        try (var nodes = LocalCluster.start(plan.create(dir.resolve("cluster")), TestCluster.OPTIONS)) {
-            runUntilItWaitsForNewNodes(nodes, "group", "add");
-            Path file = nodes.folder().path().resolve(ClusterFile.NAME);
-            assertThat(file).content().contains("\nunfinished_from ");
-            Files.writeString(file, Files.readString(file).replaceFirst("\nunfinished_from .*", ""));
-
-            nodes.kill(0);
-            Files.delete(nodes.folder().node(0).data().resolve("roster.toml"));
-            nodes.start(0);
-            eventually("it answers", () -> !nodes.admin().status(0).isDown());
-            assertThat(nodes.admin().status(0).epoch()).isZero();
-
-            nodes.follow();
-            Cli.run("group", "add", "--cluster", nodes.folder().path()).output();
-            assertThat(nodes.admin().status(0).epoch()).isOne();
         }
     }
 

@@ -104,16 +104,13 @@ class MixedFilesTest {
     }
 
     @Test
-    void aHandEditOfTheVotesOrTheVersionIsRefused() throws IOException {
+    void aHandEditOfTheVotesIsRefused() throws IOException {
         Path folder = TestCluster.plan(1, 3).create(dir.resolve("cluster")).path();
         Path file = folder.resolve(ClusterFile.NAME);
         String right = Files.readString(file);
 
         Files.writeString(file, right.replace("voting = 3", "voting = 1"));
         assertThat(Cli.run("status", "--cluster", folder).complaint()).contains("voting must be 3");
-
-        Files.writeString(file, right.replace("version = 3", "version = 2"));
-        assertThat(refusalOf(folder.resolve("g0-r0"))).contains("version = 3", "Put the file back");
     }
 
     @Test

@@ -47,7 +47,7 @@ class OtherCopiesTest {
                     .contains("lacks g1", "cell-0");
 
             Path older = deskOf(folder, "older");
-            edit(older.resolve(ClusterFile.NAME), text -> text.replace("version = 3", "version = 2"));
+            edit(older.resolve(ClusterFile.NAME), text -> text.replace("version = 4", "version = 3"));
             assertThat(Cli.run("backup", dir.resolve("unfit"), "--cluster", older)
                             .complaint())
                     .contains("from before `stillframe upgrade`");

@@ -14,7 +14,6 @@ import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.ShardMover;
 import dev.stillframe.core.base.cluster.Settings;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.LoneHost;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Answer;
@@ -42,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * commit that it is named after, with the {@code record} script there, and is never written again. Its keys guard nothing.
  */
 @ParameterizedClass
-@ValueSource(strings = {"e6bc0b3", "798790a", "80882e4"})
+@ValueSource(strings = {"e6bc0b3", "798790a", "80882e4", "0b03404"})
 class ReleasedFormatsTest {
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -123,11 +122,6 @@ class ReleasedFormatsTest {
         ClusterFolder restored =
                 Backup.open(released.resolve("backup")).restore(TestCluster.plan(2, 1), dir.resolve("restored"));
 
-        if (restored.config().topology().version() < Version.THIRD) {
-            assertThat(restored.node(0).data().resolve("vote"))
-                    .as("without it, the disk is blank to 0.2.0")
-                    .exists();
-        }
         try (TestCluster cluster = TestCluster.start(restored)) {
             assertHoldsEverything(cluster);
         }

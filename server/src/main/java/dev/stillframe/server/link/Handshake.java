@@ -22,7 +22,7 @@ import javax.crypto.spec.SecretKeySpec;
  * no use on another connection.
  *
  * <pre>
- * dialler:  hello = magic, version, oldest and newest cluster version, epoch, from, to, nonce
+ * dialler:  hello = magic, version, cluster version twice, epoch, from, to, nonce
  * acceptor: nonce, HMAC(acceptor, hello, nonce)
  * dialler:  HMAC(dialler, hello, nonce)
  * </pre>
@@ -90,8 +90,8 @@ final class Handshake {
             hello = ByteBuffer.allocate(HELLO_BYTES)
                     .putInt(MAGIC)
                     .putInt(VERSION)
-                    .putInt(Version.oldest())
-                    .putInt(Version.newest())
+                    .putInt(Version.CURRENT) // Earlier releases read a range here, and so can say why they refuse.
+                    .putInt(Version.CURRENT)
                     .putLong(identity.topology().get().epoch())
                     .putInt(identity.self())
                     .putInt(peer)
@@ -128,9 +128,9 @@ final class Handshake {
         int oldest = in.getInt();
         int newest = in.getInt();
         require(
-                oldest <= Version.newest() && newest >= Version.oldest(),
-                "it runs under cluster versions " + oldest + " to " + newest + ", and this release under "
-                        + Version.oldest() + " to " + Version.newest() + ". Upgrade one release at a time");
+                oldest == Version.CURRENT && newest == Version.CURRENT,
+                "its release has cluster version " + newest + ", and this one " + Version.CURRENT
+                        + ". All nodes must run releases of one cluster version");
         long epoch = in.getLong();
         int from = in.getInt();
         require(

@@ -6,7 +6,6 @@ import dev.stillframe.cluster.Holder;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.Roster;
 import dev.stillframe.core.base.cluster.Secrets;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
@@ -286,11 +285,9 @@ public final class Links {
             return membership.notice();
         }
 
-        /** Before cluster version 3, a successor's certificate may not say that it is one. */
         @Override
         public final void certified(int node, Holder holder) {
-            if (membership.topology().version() >= Version.THIRD
-                    && !holder.mayBe(node, membership.config().roster())) {
+            if (!holder.mayBe(node, membership.config().roster())) {
                 throw new MalformedException("its certificate is that of generation " + holder.generation() + " of "
                         + holder.id() + ", which was replaced or removed, or is another node");
             }

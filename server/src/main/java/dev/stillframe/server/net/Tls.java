@@ -6,7 +6,6 @@ import dev.stillframe.cluster.Holder;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.PemFile;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -136,8 +135,7 @@ public sealed interface Tls {
                             "tls.pem does not name its host, " + folder.member().host() + REISSUE);
                 }
                 Holder holder = Holder.of(own);
-                if (!holder.id().equals(folder.member().id())
-                        || (folder.config().topology().version() >= Version.THIRD && !holder.holds(folder.member()))) {
+                if (!holder.id().equals(folder.member().id()) || !holder.holds(folder.member())) {
                     throw new GeneralSecurityException("tls.pem was issued to another machine, generation "
                             + holder.generation() + " of " + holder.id() + REISSUE);
                 }

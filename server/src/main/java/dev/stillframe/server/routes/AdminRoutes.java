@@ -10,7 +10,6 @@ import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.replica.Replica;
@@ -63,8 +62,8 @@ public final class AdminRoutes {
             case "/v1/admin/messages/retry" -> triage(head, Triage.Verb.RETRY);
             case "/v1/admin/messages/drop" -> triage(head, Triage.Verb.DROP);
             case "/v1/admin/messages/skip" -> triage(head, Triage.Verb.SKIP);
-            case "/v1/admin/messages/list_timers" -> timers(head, Triage.Verb.LIST_TIMERS);
-            case "/v1/admin/messages/cancel_timers" -> timers(head, Triage.Verb.CANCEL_TIMERS);
+            case "/v1/admin/messages/list_timers" -> triage(head, Triage.Verb.LIST_TIMERS);
+            case "/v1/admin/messages/cancel_timers" -> triage(head, Triage.Verb.CANCEL_TIMERS);
             case "/v1/admin/pin" -> ofVoter(pin(head));
             case "/v1/admin/pinned" -> ofVoter(pinned(head));
             case "/v1/admin/move" -> move(head);
@@ -128,16 +127,10 @@ public final class AdminRoutes {
         return toLeader(head, name -> new Command.Messages(new Triage(verb, name)));
     }
 
-    /** A leader of 0.2.0 could not read the command. */
-    private Route timers(HttpRequest head, Triage.Verb verb) {
-        return toLeader(head, Version.THIRD, query -> new Command.Messages(new Triage(verb, query)));
-    }
-
     private Route move(HttpRequest head) {
         int to = (int) parameter(head, "to", 0, Topology.MOST_GROUPS - 1);
         boolean follows = parameter(head, "follow", 0, 1, 0) == 1;
-        Route route = toLeader(head, shard -> new Command.MoveShard(shard, to, follows));
-        return follows ? ofThirdVersion(route) : route;
+        return toLeader(head, shard -> new Command.MoveShard(shard, to, follows));
     }
 
     private Route reshard(HttpRequest head) {
@@ -146,57 +139,31 @@ public final class AdminRoutes {
     }
 
     private Route retire(HttpRequest head) {
-        long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE, Retirement.ANY_EPOCH);
-        Route route = toLeader(head, _ -> new Command.RetireGroup(epoch));
-        return epoch == Retirement.ANY_EPOCH ? route : ofThirdVersion(route);
+        long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE - 1);
+        return toLeader(head, _ -> new Command.RetireGroup(epoch));
     }
 
     private Route writeOff(HttpRequest head) {
         long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE - 1, Retirement.ANY_EPOCH);
         int silent = (int) parameter(head, "silent", 0, Topology.MOST_GROUPS - 1);
-        return ofThirdVersion(toLeader(head, _ -> new Command.WriteOff(silent, epoch)));
+        return toLeader(head, _ -> new Command.WriteOff(silent, epoch));
     }
 
     private Route proposeEpoch(HttpRequest head) {
         long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE);
         Route route = toLeader(head, change -> new Command.ProposeEpoch(epoch, change));
-        return ofThirdVersion(new Route(ROSTER_BYTES, "4 MiB", route.handler()));
-    }
-
-    /** A leader of release 0.2.0 could not read the command. */
-    private Route ofThirdVersion(Route route) {
-        return new Route(
-                route.maxBodyBytes(),
-                route.bodyLimit(),
-                (body, done) -> replica.run(it -> {
-                    if (it.footing().topology().version() >= Version.THIRD) {
-                        route.handler().handle(body, done);
-                    } else {
-                        done.accept(
-                                Reply.failure(Code.UNAVAILABLE, "this node has yet to hear of `stillframe upgrade`"));
-                    }
-                }));
+        return new Route(ROSTER_BYTES, "4 MiB", route.handler());
     }
 
     /** Makes a command of the body, for the leader of the group that the query names. */
     private Route toLeader(HttpRequest head, Function<String, Command> command) {
-        return toLeader(head, 0, command);
-    }
-
-    private Route toLeader(HttpRequest head, int leastVersion, Function<String, Command> command) {
         int group = (int) parameter(head, "group", 0, Topology.MOST_GROUPS - 1);
         return post(
                 head,
-                Route.withSmallBody((body, done) -> replica.run(it -> {
-                    if (it.footing().topology().version() < leastVersion) {
-                        done.accept(Reply.of(new Failure(Code.BAD_REQUEST, "first run `stillframe upgrade`")));
-                    } else {
-                        it.administer(
-                                group,
-                                command.apply(new String(body, StandardCharsets.UTF_8)),
-                                response -> done.accept(Reply.of(response)));
-                    }
-                })));
+                Route.withSmallBody((body, done) -> replica.run(it -> it.administer(
+                        group,
+                        command.apply(new String(body, StandardCharsets.UTF_8)),
+                        response -> done.accept(Reply.of(response))))));
     }
 
     private Route pin(HttpRequest head) {

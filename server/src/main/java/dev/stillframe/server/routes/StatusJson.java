@@ -28,7 +28,7 @@ final class StatusJson {
             out.writeStringField("role", status.role());
             out.writeBooleanField("reader", reading.footing().reader());
             out.writeStringField("version", Version.release());
-            out.writeNumberField("newest_cluster_version", Version.newest());
+            out.writeNumberField("newest_cluster_version", Version.CURRENT);
             out.writeNumberField("epoch", reading.footing().topology().epoch());
             out.writeNumberField("settled_epoch", reading.footing().settledEpoch());
             out.writeBooleanField("empty", reading.footing().empty());

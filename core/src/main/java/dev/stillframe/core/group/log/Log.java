@@ -51,11 +51,6 @@ public final class Log {
         VoteFile.writeFirst(disk);
     }
 
-    /** Also writes a new group's first vote where release 0.2.0 looks for it. That release takes a disk without one for blank. */
-    public static void exposeFirstVote(Disk disk) throws IOException {
-        VoteFile.write(disk, VoteFile.FIRST);
-    }
-
     /** Whether a disk has the vote of a replica that has run. */
     public static boolean isUsed(Disk disk) throws IOException {
         return disk.list().contains(VoteFile.NAME)
