@@ -1,7 +1,6 @@
 package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.runtime.node.Node;
@@ -86,13 +85,11 @@ final class ClockPoll {
 
     /** Whether a leader may cut blocks. */
     boolean isSure() {
-        return !isNeeded()
-                || (time.isKnown()
-                        && (isSoleVoter() || (node.now() - agreedAt < TRUST_MICROS && !recheck.isUnderWay())));
+        return time.isKnown() && (isSoleVoter() || (node.now() - agreedAt < TRUST_MICROS && !recheck.isUnderWay()));
     }
 
     void turn(boolean leading) {
-        if (!leading || !isNeeded()) {
+        if (!leading) {
             polling = false;
             time.forget();
             heard.clear();
@@ -188,10 +185,6 @@ final class ClockPoll {
             gauge.accept("time_doubt_ms", doubtMicros / 1000);
             gauge.accept("wall_clock_error_ms", worstMicros / 1000);
         }
-    }
-
-    private boolean isNeeded() {
-        return node.topology().version() >= Version.THIRD;
     }
 
     private boolean isSoleVoter() {

@@ -1,8 +1,6 @@
 package dev.stillframe.simulator.run;
 
-import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.ledger.EpochRegister;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.updates.submit.Command;
@@ -17,12 +15,7 @@ import java.util.stream.IntStream;
 record Proposals(SimulatedCluster cluster, Dice dice) {
     private static final long RETRY_MICROS = 30_000;
 
-    /** Under version 2 there is no register, and only the first operator acts. */
     void agree(List<Topology> wanted, Consumer<Topology> then) {
-        if (!hasRegister()) {
-            then.accept(wanted.getFirst());
-            return;
-        }
         long epoch = wanted.getFirst().epoch();
         List<String> changes = IntStream.range(0, wanted.size())
                 .mapToObj(operator -> "operator " + operator + " in epoch " + epoch)
@@ -46,11 +39,7 @@ record Proposals(SimulatedCluster cluster, Dice dice) {
     }
 
     long epochToRetireIn() {
-        return hasRegister() ? cluster.topology().epoch() : Retirement.ANY_EPOCH;
-    }
-
-    private boolean hasRegister() {
-        return cluster.topology().version() >= Version.THIRD;
+        return cluster.topology().epoch();
     }
 
     private void propose(Command command, Consumer<String> then) {

@@ -124,8 +124,8 @@ final class FrameBugs {
                     new PlantedBug(
                             "Pace: every crowd is dense",
                             "runtime/frame/Horizon.java",
-                            "crowd != Crowd.NONE && knowsOnlyDenseCrowds()",
-                            "crowd != Crowd.NONE"),
+                            "return Crowd.withMicrosLeft(table.crowdedUntil() - node.clock().now());",
+                            "return isCrowded() ? Crowd.DENSE : Crowd.NONE;"),
                     "BlockIntervalTest",
                     "itFollowsTheRateUpAndDown"),
             new ScriptedBug(

@@ -1,6 +1,5 @@
 package dev.stillframe.core.across.backup;
 
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Deployment;
@@ -38,10 +37,8 @@ public final class Founding {
         Header source = Header.read(in);
         Draft draft = Snapshot.EMPTY.edit();
         in.list(row -> new Entry(row.bytes(), row.bytes())).forEach(row -> draft.put(row.key(), row.value()));
-        if (source.regime().version() >= Version.THIRD) {
-            Deployment copied = Deployment.of(draft.get(Deployment.key()));
-            draft.put(Deployment.key(), copied.unconfirmed(true).toBytes());
-        }
+        Deployment copied = Deployment.of(draft.get(Deployment.key()));
+        draft.put(Deployment.key(), copied.unconfirmed(true).toBytes());
         Snapshot state = draft.commit();
         // After a restore, the low ids of this group's number may have been given by the cluster that was backed up.
         var tally = new Tally(source.tally().wallMicros(), 0, 0, source.tally().ids());

@@ -1,7 +1,6 @@
 package dev.stillframe.core.across.move;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.ledger.Ledger;
@@ -141,7 +140,7 @@ final class Departures {
     private void supply(Move move, Bookmark from) {
         Copy copy = Copy.next(
                 ledger,
-                move.rows(ledger.certified().state(), node.topology()),
+                move.rows(ledger.certified().state()),
                 from,
                 node.settings().logUnitBytes());
         if (copy == null) {
@@ -169,7 +168,7 @@ final class Departures {
                         frozen,
                         frozen && copy.isWhole(),
                         ids,
-                        node.topology().version() < Version.THIRD ? 0 : timeMicros));
+                        timeMicros));
         if (!frozen && from.next() == null && copy.isWhole()) {
             steps.from(move, 0, edit -> move.in(Move.Phase.FROZEN).store(edit.state()));
         }

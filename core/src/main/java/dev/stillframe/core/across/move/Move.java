@@ -1,7 +1,6 @@
 package dev.stillframe.core.across.move;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
@@ -124,10 +123,8 @@ public record Move(String shard, long id, Phase phase, int peer, long epoch, Lis
         return new Move(shard, id, next, peer, epoch, tables, reached);
     }
 
-    /** A group of release 0.2.0 would take other shards' idempotency keys for this one's. */
-    ShardRows rows(Rows state, Topology topology) {
-        return new ShardRows(
-                shard, tables, topology.version() < Version.THIRD ? List.of() : mergedAway(Homes.of(state)));
+    ShardRows rows(Rows state) {
+        return new ShardRows(shard, tables, mergedAway(Homes.of(state)));
     }
 
     /** Every name that its service may have had, and that a split of this shard would bring back. */

@@ -26,7 +26,7 @@ public sealed interface MoveNote extends LinkMessage {
      * @param frozen whether the source can no longer give up
      * @param last whether the target then has all that there will ever be
      * @param ids how many ids the source has handed out
-     * @param timeMicros the latest time that the source has told, or 0 under cluster version 2
+     * @param timeMicros the latest time that the source has told
      */
     record Parcel(
             String shard,

@@ -143,7 +143,7 @@ public final class Mover {
                 MoveProgress.Stage.COPYING,
                 home,
                 departures.copiedRows(move),
-                move.rows(ledger.certified().state(), node.topology())
+                move.rows(ledger.certified().state())
                         .estimate(ledger.certified().state()));
     }
 
@@ -267,8 +267,7 @@ public final class Mover {
     /** Deletes a few rows in each block, so that updates go on. */
     static void purge(Node node, Move move, Steps.Edit edit) {
         WritableRows state = edit.state();
-        ShardRows.Page page =
-                move.rows(state, node.topology()).purge(edit, node.settings().logUnitBytes());
+        ShardRows.Page page = move.rows(state).purge(edit, node.settings().logUnitBytes());
         if (page.next() != null) {
             move.at(move.phase(), move.bookmark().counting(page.rows().size())).store(state);
         } else if (move.phase() == Move.Phase.RESTARTING) {

@@ -1,7 +1,6 @@
 package dev.stillframe.core.across.rejoin;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Deployment;
@@ -30,7 +29,7 @@ public record HistoryLoss(long era, long noticedAt) {
     }
 
     public static boolean isUnnoticed(Rows state, long term, Topology topology) {
-        return topology.version() >= Version.THIRD && eraOf(term) != of(state).era();
+        return eraOf(term) != of(state).era();
     }
 
     /**

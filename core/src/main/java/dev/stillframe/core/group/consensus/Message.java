@@ -131,7 +131,7 @@ sealed interface Message {
     }
 
     /**
-     * From cluster version 3 on, every message goes in one of these.
+     * Every message goes in one of these.
      *
      * @param joined where the sender joined, unless it has not
      * @param joins its {@link Joins} by replica, or none if the receiver has no need of them

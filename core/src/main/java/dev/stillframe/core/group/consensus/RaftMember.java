@@ -1,7 +1,6 @@
 package dev.stillframe.core.group.consensus;
 
 import dev.stillframe.core.base.cluster.Settings;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.log.Entries;
 import dev.stillframe.core.group.log.Log;
@@ -170,13 +169,7 @@ final class RaftMember {
 
     /** As the leader: a replica's process will have joined once this index is committed. */
     void expectJoin(int replica, long index) {
-        if (tellsOfJoins()) {
-            joins.note(replica, new LogPosition(index, term()));
-        }
-    }
-
-    private boolean tellsOfJoins() {
-        return settings.topology().version() >= Version.THIRD;
+        joins.note(replica, new LogPosition(index, term()));
     }
 
     /** Positive if a log that ends so is more up to date than this replica's, and zero if it is the same. */
@@ -220,10 +213,8 @@ final class RaftMember {
     }
 
     void send(int replica, Message message, boolean withJoins) {
-        Message sent = tellsOfJoins()
-                ? new Message.FromProcess(
-                        joined ? joins.own() : null, withJoins ? joins.list(replicas()) : List.of(), message)
-                : message;
+        Message sent = new Message.FromProcess(
+                joined ? joins.own() : null, withJoins ? joins.list(replicas()) : List.of(), message);
         sent.write(out.truncate(0));
         events.send(replica, out);
         if (out.size() > KEPT_BUFFER_BYTES) {

@@ -1,7 +1,6 @@
 package dev.stillframe.core.group.work;
 
 import dev.stillframe.core.base.cluster.Limit;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -136,9 +135,7 @@ public final class Quarantine {
                 break;
             }
         }
-        if (!sentences.isEmpty()
-                && node.topology().version() >= Version.THIRD
-                && node.timers().isDue(remindAt)) {
+        if (!sentences.isEmpty() && node.timers().isDue(remindAt)) {
             remindAt = node.now() + REMINDER_MICROS;
             node.timers().wakeAt(remindAt);
             sentences.forEach((fingerprint, sentence) -> {

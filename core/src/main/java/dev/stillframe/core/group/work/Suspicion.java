@@ -12,7 +12,7 @@ public record Suspicion(long fingerprint, Stage stage) implements LinkMessage {
         ENDED,
         GIVEN_UP,
 
-        /** The sender has seen two nodes fall silent under it. From cluster version 3. */
+        /** The sender has seen two nodes fall silent under it. */
         OUTLIVED_TWO
     }
 

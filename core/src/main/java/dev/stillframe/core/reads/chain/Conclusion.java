@@ -24,14 +24,14 @@ public record Conclusion(
         return new Conclusion(failure, true, new Heights(0), new Budget(0, 0, 0), List.of(), List.of());
     }
 
-    public static Conclusion read(Decoder in, boolean withLost) {
+    public static Conclusion read(Decoder in) {
         return new Conclusion(
                 Result.read(in),
                 false,
                 Heights.read(in),
                 Budget.read(in),
                 in.list(Reading::read),
-                withLost ? in.list(LostTime::read) : List.of());
+                in.list(LostTime::read));
     }
 
     /** The failure that no service may catch, if it ended in one. */
@@ -43,13 +43,10 @@ public record Conclusion(
         return new Conclusion(result, refused, heights, spent, others, lost);
     }
 
-    public void write(Encoder out, boolean withLost) {
+    public void write(Encoder out) {
         Result.write(result, out);
         heights.write(out);
         spent.write(out);
-        out.list(readings, Reading::write);
-        if (withLost) {
-            out.list(lost, LostTime::write);
-        }
+        out.list(readings, Reading::write).list(lost, LostTime::write);
     }
 }

@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * Asks a replica for its group's part of a table. The answer is an {@link Exported}.
  *
  * @param page where to go on with the rows at the frame, or null for the changes after it
- * @param byTenure whether the asker goes by {@link Tenure}s, and takes a block in pieces. Release 0.2.0 does neither, and neither
- *     writes nor reads this or what follows
  * @param firstRow how many changes of the first block the asker has already
  */
 public record AskExport(
@@ -20,11 +18,10 @@ public record AskExport(
         String table,
         long frame,
         @Nullable Page page,
-        boolean byTenure,
         int firstRow) implements LinkMessage {
     /** Asks for the next piece of a block. */
     AskExport within(long stamp, int row) {
-        return new AskExport(id, service, table, stamp - 1, null, true, row);
+        return new AskExport(id, service, table, stamp - 1, null, row);
     }
 
     public static AskExport read(Decoder in) {
@@ -34,8 +31,7 @@ public record AskExport(
                 in.string(),
                 in.i64(),
                 in.bool() ? Page.read(in) : null,
-                in.remaining() > 0 && in.bool(),
-                in.remaining() > 0 ? in.below(Integer.MAX_VALUE) : 0);
+                in.below(Integer.MAX_VALUE));
     }
 
     @Override
@@ -49,6 +45,6 @@ public record AskExport(
         if (page != null) {
             page.write(out);
         }
-        out.bool(byTenure).varint(firstRow);
+        out.varint(firstRow);
     }
 }

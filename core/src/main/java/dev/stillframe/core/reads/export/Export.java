@@ -158,7 +158,7 @@ final class Export {
             whole = null;
             long id = node.host().random().nextLong();
             gathering = new Gathering(
-                    node, informants, new AskExport(id, ask.service(), ask.table(), upTo, null, true, 0), deadlineAt);
+                    node, informants, new AskExport(id, ask.service(), ask.table(), upTo, null, 0), deadlineAt);
             node.timers().wakeIn(0);
         }
         return null;

@@ -88,11 +88,9 @@ public final class ExportServer {
                 || ledger.oldest().height() > ledger.certified().height()) {
             decline(from, ask, Exported.Outcome.NOT_NOW);
         } else if (table == null) {
-            decline(from, ask, ask.byTenure() ? Exported.Outcome.ABSENT : Exported.Outcome.NOT_NOW);
+            decline(from, ask, Exported.Outcome.ABSENT);
         } else if (page != null) {
             giveRows(from, ask, page);
-        } else if (table.since() > ask.frame() && !ask.byTenure()) {
-            decline(from, ask, Exported.Outcome.TOO_OLD);
         } else if (table.since() > ask.frame() && ask.firstRow() > 0) {
             decline(from, ask, Exported.Outcome.NOT_NOW);
         } else {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param upTo for changes, the stamp through which these are all. Lines with a later one are a piece of the next block
  * @param next for rows, the page after these, or null if they are the table's last
- * @param custody what they are a part of. Release 0.2.0 neither writes nor reads this or what follows
+ * @param custody what they are a part of, or null if the replica gives none
  * @param firstRow how many changes of the first block were left out, as asked
  */
 public record Exported(
@@ -46,7 +46,7 @@ public record Exported(
         NOT_NOW,
         /** A row cannot be given. The only line is the reason, as plain text. */
         LACKING,
-        /** The group has no such table. Release 0.2.0 is told {@link #NOT_NOW}. */
+        /** The group has no such table. */
         ABSENT
     }
 
@@ -143,10 +143,10 @@ public record Exported(
                 in.i64(),
                 in.list(line -> new Line(line.i64(), line.bytes())),
                 in.bool() ? Page.read(in) : null,
-                in.remaining() > 0
+                in.bool()
                         ? new Custody(in.i64(), in.list(Tenure::read), in.list(_ -> in.below(Topology.MOST_GROUPS)))
                         : null,
-                in.remaining() > 0 ? in.below(Integer.MAX_VALUE) : 0);
+                in.below(Integer.MAX_VALUE));
     }
 
     /** In a buffer that never has to grow, which would be one more copy. */
@@ -173,11 +173,12 @@ public record Exported(
         if (next != null) {
             next.write(out);
         }
+        out.bool(custody != null);
         if (custody != null) {
             out.i64(custody.since())
                     .list(custody.tenures(), Tenure::write)
-                    .list(custody.groups(), (group, to) -> to.varint(group))
-                    .varint(firstRow);
+                    .list(custody.groups(), (group, to) -> to.varint(group));
         }
+        out.varint(firstRow);
     }
 }

@@ -152,7 +152,7 @@ public final class Exports {
             }
         };
         LongConsumer start = at -> {
-            AskExport ask = new AskExport(node.host().random().nextLong(), service, table, at, page, true, 0);
+            AskExport ask = new AskExport(node.host().random().nextLong(), service, table, at, page, 0);
             open.add(new Open(new Export(node, informants, frames, tokens, ask, judged, deadlineAt), counted));
             node.timers().wakeIn(0);
         };

@@ -129,7 +129,7 @@ final class Extract {
                     skip(rows);
                     continue;
                 }
-                boolean mayCut = ask.byTenure() && !lines.isEmpty();
+                boolean mayCut = !lines.isEmpty();
                 boolean full = mayCut && bytes >= PIECE_BYTES;
                 String lacking =
                         full ? null : add(stamp, (int) rows.varint(), rows.bytes(), rows.bool() ? rows.bytes() : null);

@@ -98,7 +98,7 @@ final class Gathering {
         List<GroupPart> present = node.topology().groupNumbers().stream()
                 .map(group -> parts.computeIfAbsent(group, _ -> new GroupPart(node, group, informants.firstOf(group))))
                 .toList();
-        whole = news ? assemble(present) : whole;
+        whole = news ? assemble() : whole;
         news = false;
         if (whole != null) {
             return pursueFirstBlock(whole.upTo()) ? null : whole;
@@ -141,7 +141,7 @@ final class Gathering {
         return true;
     }
 
-    private @Nullable Whole assemble(List<GroupPart> present) throws Refusal {
+    private @Nullable Whole assemble() throws Refusal {
         List<Exported> answers = parts.values().stream()
                 .map(GroupPart::answer)
                 .filter(Objects::nonNull)
@@ -151,18 +151,14 @@ final class Gathering {
                 throw new Refusal(Pages.lacking(ask, answer));
             } else if (answer.outcome() == Exported.Outcome.ALL && ask.page() != null) {
                 // While a shard is handed over, two groups have the same rows of it.
-                Exported.Custody custody = answer.custody();
                 return new Whole(
                         List.of(answer),
                         ask.frame(),
-                        custody == null ? node.topology().groupNumbers() : custody.groups());
+                        Objects.requireNonNull(answer.custody()).groups());
             }
         }
         if (ask.page() != null) {
             return null;
-        }
-        if (answers.stream().anyMatch(answer -> answer.custody() == null && answer.upTo() > 0)) {
-            return withoutTenures(present, answers);
         }
         List<Exported> holders =
                 answers.stream().filter(answer -> !answer.tenures().isEmpty()).toList();
@@ -178,14 +174,6 @@ final class Gathering {
                 .filter(GroupPart::hasHeld)
                 .map(part -> part.group)
                 .toList();
-    }
-
-    /** During an upgrade, a replica of release 0.2.0 names no tenures. Then every group must give all since the token. */
-    private @Nullable Whole withoutTenures(List<GroupPart> present, List<Exported> answers) {
-        reach = ask.frame();
-        return present.stream().allMatch(part -> part.hasAllAfter(reach))
-                ? new Whole(answers, leastUpTo(answers), node.topology().groupNumbers())
-                : null;
     }
 
     private static long leastUpTo(List<Exported> answers) {

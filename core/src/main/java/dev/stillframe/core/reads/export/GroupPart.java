@@ -135,11 +135,6 @@ final class GroupPart {
         jsonBytes = Exported.jsonBytesOf(part.lines());
     }
 
-    /** Whether it has given changes, and left none out that are stamped just after this. */
-    boolean hasAllAfter(long stamp) {
-        return answer != null && answer.upTo() >= stamp && answer.since() <= stamp;
-    }
-
     /** Whether no replica that has answered remembers the time just after a stamp. */
     boolean forgot(long stamp) {
         return !sinceByNode.isEmpty() && sinceByNode.values().stream().allMatch(since -> since > stamp);

@@ -1,7 +1,6 @@
 package dev.stillframe.core.reads.feed;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +33,7 @@ final class FeedRelay {
     /** The reader from which the others take a group's blocks, or {@link Topology#NO_NODE} if there is nothing to merge. */
     static int of(Topology topology, int group) {
         List<Integer> readers = topology.readers();
-        return readers.size() < 2 || topology.groupCount() < 2 || topology.version() < Version.THIRD
+        return readers.size() < 2 || topology.groupCount() < 2
                 ? Topology.NO_NODE
                 : readers.get(group / GROUPS_PER_RELAY % readers.size());
     }

@@ -28,10 +28,9 @@ sealed interface Outcome {
     }
 
     static Outcome read(Decoder in) {
-        return switch (in.below(4)) {
+        return switch (in.below(3)) {
             case 0 -> new Replied(Response.read(in), in.below(Topology.MOST_GROUPS + 1) - 1);
-            case 1 -> new Concluded(in.list(_ -> Conclusion.read(in, false)));
-            case 3 -> new Concluded(in.list(_ -> Conclusion.read(in, true)));
+            case 1 -> new Concluded(in.list(Conclusion::read));
             default -> new Declined();
         };
     }
@@ -42,12 +41,7 @@ sealed interface Outcome {
                 Response.write(replied.response(), out.varint(0));
                 out.varint(replied.onlyGroup() + 1);
             }
-            case Concluded concluded -> {
-                // No group has a lost time before cluster version 3.
-                boolean withLost = concluded.conclusions().stream()
-                        .anyMatch(each -> !each.lost().isEmpty());
-                out.varint(withLost ? 3 : 1).list(concluded.conclusions(), (each, _) -> each.write(out, withLost));
-            }
+            case Concluded concluded -> out.varint(1).list(concluded.conclusions(), Conclusion::write);
             case Declined _ -> out.varint(2);
         }
     }

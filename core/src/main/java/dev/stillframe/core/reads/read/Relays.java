@@ -1,7 +1,6 @@
 package dev.stillframe.core.reads.read;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
@@ -83,9 +82,9 @@ final class Relays {
     void receive(int from, Relayed relayed) {
         Trip trip = trips.get(relayed.id());
         Outcome outcome = relayed.outcome();
-        // A reader that has just started is slow even to decline, so it gets no work yet. 0.2.0 declines every probe.
+        // A reader that has just started is slow even to decline, so it gets no work yet.
         boolean unready = trip == null && outcome instanceof Outcome.Declined;
-        if (!unready || node.topology().version() < Version.THIRD) {
+        if (!unready) {
             targets.heard(from);
         }
         if (trip == null) {

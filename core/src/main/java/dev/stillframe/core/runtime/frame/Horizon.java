@@ -2,7 +2,6 @@ package dev.stillframe.core.runtime.frame;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.runtime.node.Node;
 
@@ -72,16 +71,11 @@ public final class Horizon {
 
     /** Has every group behave as in a crowd for a while. The news rides on the seals. */
     public void announce(Crowd crowd, long forMicros) {
-        table.crowd(node.clock().now() + forMicros + (knowsOnlyDenseCrowds() ? 0 : crowd.leastMicrosLeft()));
+        table.crowd(node.clock().now() + forMicros + crowd.leastMicrosLeft());
     }
 
     public Crowd crowd() {
-        Crowd crowd = Crowd.withMicrosLeft(table.crowdedUntil() - node.clock().now());
-        return crowd != Crowd.NONE && knowsOnlyDenseCrowds() ? Crowd.DENSE : crowd;
-    }
-
-    private boolean knowsOnlyDenseCrowds() {
-        return node.topology().version() < Version.THIRD;
+        return Crowd.withMicrosLeft(table.crowdedUntil() - node.clock().now());
     }
 
     /** Whether a group's last seal is well behind another's. One that has a majority seals even when it is idle. */

@@ -19,7 +19,7 @@ public final class AgreedTime {
         this.clock = clock;
     }
 
-    /** False unless this node leads and has heard a majority's clocks, which it asks for from cluster version 3 on. */
+    /** False unless this node leads and has heard a majority's clocks. */
     public boolean isKnown() {
         return offset != UNKNOWN;
     }

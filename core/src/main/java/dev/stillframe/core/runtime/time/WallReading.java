@@ -6,7 +6,7 @@ import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 
 /**
- * A leader's question about a peer's wall clock, or the answer. It is sent from cluster version 3 on.
+ * A leader's question about a peer's wall clock, or the answer.
  *
  * @param question what the answer repeats, so that the asker can time the round trip
  */
