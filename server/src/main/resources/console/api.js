@@ -69,7 +69,8 @@ export const trace = (path, argument) => request(path, argument, { "Stillframe-T
  * @param {Record<string, string>} headers
  */
 async function request(path, body = null, headers = {}) {
-  const response = await fetch(path, {
+  // Relative to the page, since a proxy may serve the cluster under a path.
+  const response = await fetch(`..${path}`, {
     method: body === null ? "GET" : "POST",
     body,
     headers: key ? { ...headers, Authorization: `Bearer ${key}` } : headers,

@@ -46,6 +46,7 @@ final class OpenApi {
                 .filter(placement -> placement.shards().anyMatch(this::mayCall))
                 .map(Placement::release)
                 .toList());
+        writeRaw("servers", "[{\"url\":\"..\"}]"); // Relative to this document, since a proxy may serve it under a path.
         writeRaw("security", needsKey ? "[{\"key\":[]}]" : "[{},{\"key\":[]}]");
         out.writeObjectFieldStart("paths");
         for (Placement placement : catalog.placements()) {

@@ -69,7 +69,7 @@ public final class Routes implements Function<HttpRequest, Route> {
             return get(head, (_, done) -> reports.consoleFile(path.substring(CONSOLE.length()), done));
         }
         return switch (path) {
-            case "/", "/console" -> get(head, (_, done) -> done.accept(Reply.redirect(CONSOLE)));
+            case "/", "/console" -> get(head, (_, done) -> done.accept(Reply.redirect("." + CONSOLE)));
             case "/v1/survey" -> survey(head);
             case "/v1/openapi.json" -> openApi(head);
             case "/v1/ready" -> get(head, (_, done) -> reports.readiness(done));
