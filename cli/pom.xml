@@ -51,7 +51,6 @@
     <dependency>
       <groupId>dev.stillframe</groupId>
       <artifactId>stillframe-probe</artifactId>
-      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>dev.stillframe</groupId>
@@ -71,6 +70,16 @@
   </dependencies>
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifest>
+              <addClasspath>true</addClasspath>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <executions>

@@ -22,8 +22,17 @@
     </file>
   </files>
   <dependencySets>
+    <!-- Its manifest names the other jars, so those of a release that this one was copied over are never loaded. -->
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <includes>
+        <include>dev.stillframe:stillframe-cli</include>
+      </includes>
+      <outputFileNameMapping>stillframe-cli.jar</outputFileNameMapping>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
     </dependencySet>
     <!-- Unpacked, so that a starting node need not copy them to a temporary folder. -->
     <dependencySet>
@@ -42,7 +51,6 @@
     </dependencySet>
     <dependencySet>
       <outputDirectory>apps</outputDirectory>
-      <scope>provided</scope>
       <includes>
         <include>dev.stillframe:stillframe-probe</include>
       </includes>

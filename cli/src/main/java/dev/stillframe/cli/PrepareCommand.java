@@ -7,7 +7,8 @@ import picocli.CommandLine.Command;
 @Command(
         name = "prepare",
         description = "Makes this installation's nodes and commands start sooner, with caches of their classes.",
-        footer = "Run it again after a change of JDK, with the nodes' STILLFRAME_JAVA_OPTS.")
+        footer =
+                "Run it again after a change of Stillframe or the JDK. Of STILLFRAME_JAVA_OPTS it takes only the collector and the layout of objects.")
 final class PrepareCommand implements Runnable {
     @Override
     public void run() {

@@ -30,6 +30,11 @@ public final class StoreSize {
         return Math.max(LEAST_BYTES, serves(topology, self) ? (spare - others * small) / readers : small);
     }
 
+    /** The memory that a node with this heap needs, with the smallest store. */
+    public static long leastMachineBytes(long heapBytes) {
+        return heapBytes + JVM_BYTES + LEAST_BYTES;
+    }
+
     private static boolean serves(Topology topology, Member member) {
         return topology.readers().isEmpty() || topology.isReader(member.node());
     }

@@ -2,21 +2,30 @@ package dev.stillframe.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.StoreSize;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import java.lang.management.ManagementFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Works out a node's settings from its folder, its command line and its machine. */
 final class NodeSettings {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeSettings.class);
+
+    /** From this size on, the default heap leaves enough for the rest. A heap that does not is the operator's own choice. */
+    private static final long LEAST_MACHINE_BYTES = 448 << 20;
+
     private NodeSettings() {}
 
     static Settings of(NodeFolder folder, ClusterConfig config, NodeOptions options) {
         long heapBytes = Runtime.getRuntime().maxMemory();
         // In a container, this is the container's limit.
         long machineBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+        checkThatItFits(heapBytes, machineBytes);
         return new Settings(
                 config.topology(),
                 folder.member().node(),
@@ -28,6 +37,21 @@ final class NodeSettings {
                         ? options.storeBytes()
                         : StoreSize.usualBytes(config, folder.member(), heapBytes, machineBytes)
                                 + (storeBorrows(config, folder.member(), options) ? heapBytes : 0));
+    }
+
+    /** Otherwise the kernel would end the node at some later time, under load and with no word of why. */
+    private static void checkThatItFits(long heapBytes, long machineBytes) {
+        long neededBytes = StoreSize.leastMachineBytes(heapBytes);
+        if (neededBytes <= machineBytes) {
+            return;
+        }
+        String problem =
+                "with a heap of %d MiB, a node needs %d MiB of memory, and this machine or container has %d MiB"
+                        .formatted(heapBytes >> 20, neededBytes >> 20, machineBytes >> 20);
+        if (machineBytes < LEAST_MACHINE_BYTES) {
+            throw new ClusterException(problem + ". Give it 512 MiB or more");
+        }
+        LOG.warn("{}. Lower -Xmx, or the kernel may end the node as its heap fills", problem);
     }
 
     /**

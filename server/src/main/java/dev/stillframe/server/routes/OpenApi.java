@@ -46,7 +46,8 @@ final class OpenApi {
                 .filter(placement -> placement.shards().anyMatch(this::mayCall))
                 .map(Placement::release)
                 .toList());
-        writeRaw("servers", "[{\"url\":\"..\"}]"); // Relative to this document, since a proxy may serve it under a path.
+        writeRaw(
+                "servers", "[{\"url\":\"..\"}]"); // Relative to this document, since a proxy may serve it under a path.
         writeRaw("security", needsKey ? "[{\"key\":[]}]" : "[{},{\"key\":[]}]");
         out.writeObjectFieldStart("paths");
         for (Placement placement : catalog.placements()) {
