@@ -48,16 +48,22 @@ record NodeKeys(long fingerprint, long rotationStep, Secrets secrets, Tls tls) {
             this.taken = first;
         }
 
+        /** Why it keeps keys that may not be the folder's, or nothing. */
+        String problem() {
+            return complaint.isEmpty() ? "" : "keeping the old keys and certificates: " + complaint;
+        }
+
         @Override
         public void run() {
             try {
                 if (folder.keysFingerprint() != taken.fingerprint) {
                     readAgain();
                 }
+                complaint = "";
             } catch (ClusterException e) {
                 if (!complaint.equals(ClusterException.reason(e))) {
                     complaint = ClusterException.reason(e);
-                    LOG.warn("keeping the old keys and certificates: {}", complaint);
+                    LOG.warn("{}", problem());
                 }
             }
         }
@@ -68,7 +74,6 @@ record NodeKeys(long fingerprint, long rotationStep, Secrets secrets, Tls tls) {
                         "cluster.key is not the next step of a rotation. Put it back before a restart");
             }
             taken = read(folder);
-            complaint = "";
             take.accept(taken);
             LOG.info("read its keys and certificates again");
         }

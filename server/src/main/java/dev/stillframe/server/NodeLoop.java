@@ -155,6 +155,7 @@ final class NodeLoop {
             aside.execute(() -> {
                 keys.run();
                 ownKeys.run();
+                access.noteProblems(keys.problem(), ownKeys.problem());
                 heap.adjust(snapshotBytes);
             });
         };

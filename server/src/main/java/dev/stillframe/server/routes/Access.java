@@ -2,6 +2,7 @@ package dev.stillframe.server.routes;
 
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.KeyReport;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Request;
@@ -15,6 +16,7 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who is calling. */
@@ -30,6 +32,7 @@ public final class Access {
     private final boolean keyless;
     private final OriginGuard origins = new OriginGuard();
     private volatile List<ClientKey> keys;
+    private volatile List<String> problems = List.of();
 
     public Access(ClusterConfig config, String cluster) {
         this.cluster = cluster;
@@ -40,6 +43,23 @@ public final class Access {
     /** Any thread may call this. */
     public void replaceKeys(List<ClientKey> changed) {
         keys = changed;
+    }
+
+    /** Why the node has not taken the keys in its files. An empty text is no problem. Any thread may call this. */
+    public void noteProblems(String... found) {
+        problems = Stream.of(found).filter(problem -> !problem.isEmpty()).toList();
+    }
+
+    KeyReport report(ClusterConfig config, String id) {
+        return KeyReport.of(config.member(id), config.topology().epoch(), keys, problems);
+    }
+
+    boolean isAdmin(HttpHeaders headers) {
+        try {
+            return caller(headers).admin();
+        } catch (Refusal _) {
+            return false;
+        }
     }
 
     String cluster() {

@@ -2,6 +2,7 @@ package dev.stillframe.server.routes;
 
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.KeyReport;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.survey.Vitals;
@@ -81,6 +82,15 @@ public final class Reports {
     void nodes(String cluster, Consumer<Reply> done) {
         int lanes = calls.get().lanes();
         aside.reply(() -> NodesJson.render(cluster, config.get(), id, lanes), done);
+    }
+
+    void keys(Access access, boolean admin, Consumer<Reply> done) {
+        aside.reply(
+                () -> {
+                    KeyReport report = access.report(config.get(), id);
+                    return KeysJson.render(admin ? report : report.withoutDetails());
+                },
+                done);
     }
 
     /** It gives no reason, because it needs no key. */

@@ -1,0 +1,78 @@
+package dev.stillframe.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stillframe.core.base.wire.Sha256;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A node's answer to {@code GET /v1/keys}: which client keys it accepts now. The question needs no key, since the asker's
+ * may be the one that has changed.
+ *
+ * @param publicKey the node's, which tells it from any other that has its address
+ * @param fingerprint of all the keys, with their rights and in any order
+ * @param keys each one's name and fingerprint. Only an admin key is told
+ * @param problems why it has not taken what its files hold. Only an admin key is told
+ */
+public record KeyReport(String publicKey, long epoch, String fingerprint, List<String> keys, List<String> problems) {
+    public static final String PATH = "/v1/keys";
+    private static final int FINGERPRINT_BYTES = 16;
+
+    public static KeyReport of(Member member, long epoch, List<ClientKey> keys, List<String> problems) {
+        List<String> entries = keys.stream().map(KeyReport::entryOf).sorted().toList();
+        return new KeyReport(
+                HexFormat.of().formatHex(member.publicKey()), epoch, fingerprint(entries), entries, problems);
+    }
+
+    public KeyReport withoutDetails() {
+        return new KeyReport(publicKey, epoch, fingerprint, List.of(), List.of());
+    }
+
+    /** In words, how its keys differ from those of the cluster file here. Empty if they do not. */
+    List<String> differencesFrom(KeyReport wanted) {
+        if (fingerprint.equals(wanted.fingerprint)) {
+            return List.of();
+        }
+        if (keys.isEmpty()) {
+            return List.of("its client keys are not those of this cluster.toml, so it may still accept a revoked key");
+        }
+        var differences = new ArrayList<String>();
+        List<String> surplus = namesNotIn(wanted);
+        List<String> lacking = wanted.namesNotIn(this);
+        if (!surplus.isEmpty()) {
+            differences.add("it still accepts a key that this cluster.toml has revoked, changed or never had: "
+                    + Watch.some(surplus));
+        }
+        if (!lacking.isEmpty()) {
+            differences.add("it lacks a key of this cluster.toml: " + Watch.some(lacking));
+        }
+        return differences;
+    }
+
+    private List<String> namesNotIn(KeyReport other) {
+        Set<String> known = Set.copyOf(other.keys);
+        return keys.stream()
+                .filter(entry -> !known.contains(entry))
+                .map(entry -> entry.substring(0, entry.indexOf(' ')))
+                .distinct()
+                .toList();
+    }
+
+    private static String entryOf(ClientKey key) {
+        return key.name() + " "
+                + fingerprint(List.of(
+                        HexFormat.of().formatHex(key.sha256()),
+                        key.admin(),
+                        key.proofs(),
+                        key.readsOnly(),
+                        key.tables(),
+                        key.services().stream().sorted().toList()));
+    }
+
+    private static String fingerprint(List<?> parts) {
+        return HexFormat.of().formatHex(Sha256.of(parts.toString().getBytes(UTF_8)), 0, FINGERPRINT_BYTES);
+    }
+}
