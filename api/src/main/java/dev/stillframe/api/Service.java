@@ -16,4 +16,11 @@ public @interface Service {
 
     /** With more than one, each shard is a service of its own, named {@code name-0}, {@code name-1} and so on. */
     int shards() default 1;
+
+    /**
+     * Promises that the application is right with any number of this service's shards, also if that changes between two calls.
+     * It then stores no shard's number, and takes none for granted. Resharding asks for this only if the application calls
+     * {@code shard}, {@code shards}, {@code shardOf}, {@code askShard} or {@code sendToShard}.
+     */
+    boolean reshardable() default false;
 }

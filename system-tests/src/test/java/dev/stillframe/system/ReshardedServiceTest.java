@@ -40,7 +40,7 @@ class ReshardedServiceTest {
                 @Exposed public static boolean banned(Read cx, @ShardKey String user) { return cx.get(BANNED, user).isPresent(); }
             }
             @Service(name = "search", shards = 2) class Search {
-                static final Table<String, Integer> WORDS = Table.of("words", String.class, Integer.class);
+                static final Table<String, Integer> WORDS = Table.of("words", String.class, Integer.class).perShard();
                 @Exposed public static List<Integer> points(Read cx, List<String> users) { return cx.askEach(Points::of, users).get(); }
                 @Exposed public static void count(Update cx, Entry entry) { cx.put(WORDS, entry.word(), 1); }
             }
@@ -61,7 +61,7 @@ class ReshardedServiceTest {
                             cluster.succeed(0, "update/search/count", "{\"user\":\"u" + user + "\",\"word\":\"w\"}"));
 
             assertThat(reshard(cluster, "search", 4).complaint())
-                    .contains("nothing says whose the rows of search.words are", ".shardedByKey()");
+                    .contains("search.words is each shard's own and has rows");
             assertThat(reshard(cluster, "nothing", 4).complaint()).contains("no service named nothing");
             assertThat(reshard(cluster, "points", 0).complaint()).contains("number of shards");
             assertThat(reshard(cluster, "points", 3).output()).contains("points has 3 shards");

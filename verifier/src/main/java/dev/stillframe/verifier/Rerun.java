@@ -94,7 +94,8 @@ final class Rerun implements Source {
     private List<Chain.Opening> openingsOf(Request request) {
         int home = Chains.homeGroup(settings);
         return IntStream.iterate(home, group -> group >= (settings.hasGroup() ? home : 0), group -> group - 1)
-                .<Chain.Opening>mapToObj(near -> catalog -> Arguments.bind(request, catalog, settings.limits(), near))
+                .<Chain.Opening>mapToObj(
+                        near -> catalog -> Arguments.bindPast(request, catalog, settings.limits(), near))
                 .toList();
     }
 

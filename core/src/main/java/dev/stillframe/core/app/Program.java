@@ -3,21 +3,15 @@ package dev.stillframe.core.app;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.Evolution;
-import dev.stillframe.core.sandbox.Cancellations;
+import dev.stillframe.core.sandbox.ApiCalls;
 import dev.stillframe.core.sandbox.Meter;
-import dev.stillframe.core.sandbox.OutsideCalls;
 import dev.stillframe.core.sandbox.Sandbox;
-import dev.stillframe.core.sandbox.ShardNumbers;
-import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -86,21 +80,24 @@ public final class Program {
                 .orElse(null);
     }
 
-    /** The calls in its jar that may depend on how a service's shards are numbered. */
-    public List<String> usesOfShardNumbers(byte[] jar, ServiceType service) {
-        return ShardNumbers.uses(
-                jar,
-                classOf(service),
-                services.stream().<Class<?>>map(this::classOf).toList());
+    public ApiCalls apiCalls() {
+        return sandbox.apiCalls();
     }
 
-    /** Whether a service's code in its jar may cancel a timer. */
-    public boolean cancelsTimers(byte[] jar, ServiceType service) {
-        return Cancellations.areMadeBy(jar, classOf(service));
+    /** The tables of its sharded services that do not say where their rows belong. */
+    public List<TableType> undeclaredTables() {
+        return services.stream()
+                .flatMap(service -> service.tables().stream())
+                .filter(TableType::isUndeclared)
+                .toList();
     }
 
-    private Class<?> classOf(ServiceType service) {
-        return List.copyOf(servicesByClass.keySet()).get(services.indexOf(service));
+    /** Names the {@link #undeclaredTables}, and says how to declare them. */
+    public String whyUndeclared() {
+        return "nothing says in which shards the rows of "
+                + undeclaredTables().stream().map(TableType::toString).collect(Collectors.joining(", "))
+                + " belong. Deploy a version that ends each Table.of(...) of a sharded service with .shardedByKey(), with"
+                + " .shardedBy(\"field\") if the shard key is a field of its key, or with .perShard() if each shard keeps it for itself";
     }
 
     /** Its services' names and shards, in order, which say where its rows lie. */
@@ -150,37 +147,11 @@ public final class Program {
         return Evolution.holdsRecord(reader, sandbox::altersArguments) || evolution.givesBytesToAConstructor(reader);
     }
 
-    /** How constructors alter a shard key, by the path to each part that they do. {@code component} is the argument's, if any. */
-    private Map<String, Set<String>> recipesOf(@Nullable RecordComponent component, Class<?> key) {
-        Map<String, Set<String>> recipes = new TreeMap<>();
-        if (component != null && !sandbox.recipeOf(component).isEmpty()) {
-            recipes.put("", sandbox.recipeOf(component));
-        }
-        for (RecordComponent part : key.isRecord() ? key.getRecordComponents() : new RecordComponent[0]) {
-            recipesOf(part, part.getType()).forEach((path, recipe) -> recipes.put(part.getName() + "." + path, recipe));
-        }
-        return recipes;
-    }
-
-    KeyRecipe recipeOf(Type argument, @Nullable RecordComponent component, Class<?> key) {
-        Map<String, Set<String>> recipes = recipesOf(component, key);
-        if (recipes.getOrDefault("", Set.of()).contains(Sandbox.GENERIC)) {
-            recipes.put(Sandbox.GENERIC, Set.of(outlineOf(argument)));
-        }
-        return new KeyRecipe(recipes);
-    }
-
-    /** The jar's classes count only by their kind, as their names may change. */
-    private static String outlineOf(Type type) {
-        return switch (type) {
-            case ParameterizedType generic ->
-                outlineOf(generic.getRawType())
-                        + Arrays.stream(generic.getActualTypeArguments())
-                                .map(Program::outlineOf)
-                                .toList();
-            case Class<?> own when !own.isArray() && !own.getModule().isNamed() -> own.isEnum() ? "enum" : "record";
-            default -> type.getTypeName();
-        };
+    /** Whether a constructor assigns to a shard key or to a part of it. {@code component} is the argument's, if any. */
+    boolean assignsTo(@Nullable RecordComponent component, Class<?> key) {
+        return (component != null && sandbox.assignsTo(component))
+                || (key.isRecord()
+                        && Arrays.stream(key.getRecordComponents()).anyMatch(part -> assignsTo(part, part.getType())));
     }
 
     boolean mayRefuse(Codec reader, Codec other) {
@@ -193,28 +164,7 @@ public final class Program {
 
     /** Why this version cannot replace a deployed one. Empty if it can. A rollback may remove more. */
     public List<String> incompatibilities(Program deployed, boolean rollback) {
-        return Upgrade.obstacles(deployed, this, rollback, Set.of());
-    }
-
-    /** The same of a rollback, which may also change the reads that never meet the other version. */
-    public List<String> obstaclesToReturn(byte[] jar, Program deployed, byte[] deployedJar) {
-        if (incompatibilities(deployed, true).isEmpty()) {
-            return List.of();
-        }
-        Set<ServiceMethod> local =
-                Stream.concat(localReads(jar), deployed.localReads(deployedJar)).collect(Collectors.toSet());
-        return Upgrade.obstacles(deployed, this, true, local);
-    }
-
-    /** Those that only the reads of their own service call, if that has one shard. A frame has one version of it. */
-    private Stream<ServiceMethod> localReads(byte[] jar) {
-        return services.stream().filter(service -> !service.isSharded()).flatMap(service -> {
-            Set<String> called = OutsideCalls.to(jar, classOf(service)).stream()
-                    .map(ServiceMethod::nameOf)
-                    .collect(Collectors.toSet());
-            return service.methods().stream()
-                    .filter(method -> method.kind() == ServiceMethod.Kind.READ && !called.contains(method.name()));
-        });
+        return Upgrade.obstacles(deployed, this, rollback);
     }
 
     /** The tags of the fields that another version has in its tables and messages, and this one would skip. */

@@ -1,6 +1,7 @@
 package dev.stillframe.core.app;
 
 import dev.stillframe.api.Application;
+import dev.stillframe.api.Service;
 import dev.stillframe.api.Table;
 import dev.stillframe.core.app.ServiceMethod.Kind;
 import dev.stillframe.core.codec.Codecs;
@@ -8,7 +9,6 @@ import dev.stillframe.core.codec.UnsupportedTypeException;
 import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.sandbox.Balance;
 import dev.stillframe.core.sandbox.Entry;
-import dev.stillframe.core.sandbox.KeyedLookups;
 import dev.stillframe.core.sandbox.Link;
 import dev.stillframe.core.sandbox.Problems;
 import dev.stillframe.core.sandbox.Sandbox;
@@ -17,9 +17,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -29,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Turns a jar into a {@link Program}, in stages that each report every problem they find. */
 final class ProgramLoader {
@@ -103,7 +100,11 @@ final class ProgramLoader {
         int slot = 0;
         for (Declaration declaration : declared) {
             var service = new ServiceType(
-                    program, declaration.name(), declaration.shards(), slot, sandbox.keepsTimerIds(declaration.type()));
+                    program,
+                    declaration.name(),
+                    declaration.shards(),
+                    slot,
+                    declaration.type().getAnnotation(Service.class).reshardable());
             service.define(methods(declaration, service), tables(declaration, service));
             services.put(declaration.type(), service);
             slot += service.shards();
@@ -168,12 +169,7 @@ final class ProgramLoader {
             String where = type.getName() + ", table " + name;
             try {
                 var tableType = new TableType(
-                        service,
-                        own.size(),
-                        table,
-                        codecs.keyOf(table.keyType()),
-                        codecs.of(table.valueType()),
-                        partFoundByShardKey(declaration, table));
+                        service, own.size(), table, codecs.keyOf(table.keyType()), codecs.of(table.valueType()));
                 own.add(tableType);
                 TableType earlier = tables.put(table, tableType);
                 if (earlier != null) {
@@ -188,33 +184,6 @@ final class ProgramLoader {
             }
         });
         return own;
-    }
-
-    /**
-     * The field of a table's key that is the method's shard key wherever the code reads the table. Empty for the whole key, and
-     * null if there is none, or no read.
-     */
-    @SuppressWarnings("ReferenceEquality")
-    private @Nullable String partFoundByShardKey(Declaration declaration, Table<?, ?> table) {
-        List<Field> fields = Arrays.stream(declaration.type().getDeclaredFields())
-                .filter(field -> field.getType() == Table.class
-                        && Modifier.isStatic(field.getModifiers())
-                        && read(field) == table)
-                .toList();
-        List<KeyedLookups.Lookup> lookups = fields.size() == 1 ? sandbox.lookupsOf(fields.getFirst()) : List.of();
-        List<RecordComponent> components = RowOwner.fieldsOf(table.keyType());
-        for (int place = KeyedLookups.WHOLE; place < components.size() && !lookups.isEmpty(); place++) {
-            int part = place;
-            Class<?> type = part == KeyedLookups.WHOLE
-                    ? table.keyType()
-                    : components.get(part).getType();
-            if (lookups.stream()
-                    .allMatch(lookup ->
-                            declaration.methods().stream().anyMatch(method -> method.isKeyedAs(lookup, part, type)))) {
-                return part == KeyedLookups.WHOLE ? "" : components.get(part).getName();
-            }
-        }
-        return null;
     }
 
     @SuppressWarnings("ReferenceEquality") // Two fields may hold one table.

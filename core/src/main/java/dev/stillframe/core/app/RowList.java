@@ -2,6 +2,7 @@ package dev.stillframe.core.app;
 
 import dev.stillframe.api.ShardKey;
 import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.KeptKey;
 import dev.stillframe.core.codec.UnsupportedTypeException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -34,6 +35,10 @@ public final class RowList {
             }
         }
         return null;
+    }
+
+    KeptKey keptKey() {
+        return KeptKey.of(row, keyField);
     }
 
     /** Which of so many shards each row picks. This runs the accessors of records. */

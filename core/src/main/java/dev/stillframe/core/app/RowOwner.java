@@ -43,11 +43,9 @@ public final class RowOwner {
      */
     static @Nullable RowOwner of(TableType table) throws UnsupportedTypeException {
         String field = table.declared.shardKey().orElse(null);
-        return field == null ? null : by(field, table);
-    }
-
-    /** As if the table were declared as sharded by a field of its key, or by all if that is empty. Null if its service has no shards. */
-    static @Nullable RowOwner by(String field, TableType table) throws UnsupportedTypeException {
+        if (field == null) {
+            return null;
+        }
         Class<?> type = field.isEmpty() ? table.declared.keyType() : typeOf(field, table.declared.keyType());
         return table.service().isSharded()
                 ? new RowOwner(table, field, type, table.service().program().codecs())
@@ -98,7 +96,7 @@ public final class RowOwner {
         }
     }
 
-    static List<RecordComponent> fieldsOf(Class<?> key) {
+    private static List<RecordComponent> fieldsOf(Class<?> key) {
         return key.isRecord() ? Arrays.asList(key.getRecordComponents()) : List.of();
     }
 
@@ -139,12 +137,24 @@ public final class RowOwner {
         return whyNotIn(key, hashOf(key), shard, shards);
     }
 
-    private @Nullable String whyNotIn(Object key, long hash, int shard, int shards) {
-        int owner = table.service().shardOf(hash, shards);
-        return owner == shard
+    /** The same of the rows whose keys have these leading components. Null too if those leave the shard key open. */
+    public @Nullable String whyNonePrefixedIn(Object[] leading, int shard, int shards) {
+        OptionalLong hash = table.key().shardHashFixedBy(leading, field);
+        return hash.isEmpty() || table.service().shardOf(hash.getAsLong(), shards) == shard
                 ? null
-                : describe(key) + " belongs in " + table.service() + "-" + owner + ", not in " + table.service() + "-"
-                        + shard + ", since the table is sharded by " + this;
+                : "this range of " + table + belongsElsewhere(hash.getAsLong(), shard, shards);
+    }
+
+    private @Nullable String whyNotIn(Object key, long hash, int shard, int shards) {
+        return table.service().shardOf(hash, shards) == shard
+                ? null
+                : describe(key) + belongsElsewhere(hash, shard, shards);
+    }
+
+    private String belongsElsewhere(long hash, int shard, int shards) {
+        ServiceType service = table.service();
+        return " belongs in " + service + "-" + service.shardOf(hash, shards) + ", not in " + service + "-" + shard
+                + ", since the table is sharded by " + this;
     }
 
     boolean isDeclaredAs(@Nullable RowOwner other) {

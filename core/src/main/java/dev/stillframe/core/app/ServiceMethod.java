@@ -8,6 +8,7 @@ import dev.stillframe.api.Recursive;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.Evolution;
+import dev.stillframe.core.codec.KeptKey;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.UnsupportedTypeException;
 import dev.stillframe.core.sandbox.Entry;
@@ -34,8 +35,12 @@ public final class ServiceMethod {
         CALLBACK
     }
 
-    /** What picks the shard: a component of the argument, or the whole argument if the name is empty. */
-    record Key(String component, KeyCodec codec, boolean isWhole, KeyRecipe recipe) {}
+    /**
+     * What picks the shard: a component of the argument, or the whole argument if the name is empty.
+     *
+     * @param assigned whether a constructor assigns to it or to a part of it
+     */
+    record Key(String component, KeyCodec codec, boolean isWhole, boolean assigned) {}
 
     private final ServiceType service;
 
@@ -53,6 +58,7 @@ public final class ServiceMethod {
     private final Codec reply;
     private final @Nullable Key key;
     private final @Nullable RowList rowList;
+    private final KeptKey keptKey;
 
     ServiceMethod(ServiceType service, Signature signature, Entry entry, boolean linked, int number)
             throws UnsupportedTypeException {
@@ -80,18 +86,22 @@ public final class ServiceMethod {
                         component == null ? "" : component.getName(),
                         codecs.keyOf(keyType),
                         component == null,
-                        service.program().recipeOf(signature.argument(), component, keyType));
+                        service.program().assignsTo(component, keyType));
         this.rowList = kind == Kind.UPDATE ? RowList.of(service, signature.argument()) : null;
+        this.keptKey = service.isSharded() ? keptKeyOf(argument, key, rowList) : KeptKey.NONE;
         entry.attachment = this;
+    }
+
+    private static KeptKey keptKeyOf(Codec argument, @Nullable Key key, @Nullable RowList rowList) {
+        if (key != null) {
+            return KeptKey.of(argument, key.component());
+        }
+        return rowList == null ? KeptKey.NONE : rowList.keptKey();
     }
 
     /** A method's name in URLs and logs: {@code addToCart} is {@code add_to_cart}. */
     public static String nameOf(Method method) {
-        return nameOf(method.getName());
-    }
-
-    static String nameOf(String inJava) {
-        return WORD_START.matcher(inJava).replaceAll("_").toLowerCase(Locale.ROOT);
+        return WORD_START.matcher(method.getName()).replaceAll("_").toLowerCase(Locale.ROOT);
     }
 
     /** The method that a {@code ReadMethod}, {@code UpdateMethod}, {@code UpdateAction} or {@code Callback} names. */
@@ -185,9 +195,14 @@ public final class ServiceMethod {
         return key != null;
     }
 
-    /** Whether a constructor may make an update's shard key anything but what the client has typed. */
+    /** What constructors must keep of a client's argument. */
+    public KeptKey keptKey() {
+        return keptKey;
+    }
+
+    /** Whether a constructor may make the shard key anything but what a client has typed. A call for which it does is refused. */
     public boolean computesShardKey() {
-        return kind == Kind.UPDATE && key != null && !key.recipe().parts().isEmpty();
+        return key != null && key.assigned() && service.isSharded();
     }
 
     /** Which of so many shards an argument picks, or -1 if its key is null or the method has none. */

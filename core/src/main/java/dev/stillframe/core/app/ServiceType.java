@@ -9,25 +9,26 @@ import org.jspecify.annotations.Nullable;
 
 /** A class marked {@code @Service}: what all of its shards have in common. */
 public final class ServiceType {
+    private static final int USES_SHOWN = 5;
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     private final Program program;
     private final String name;
     private final int shards;
     private final int firstSlot;
-    private final boolean keepsTimerIds;
+    private final boolean reshardable;
     private final long salt;
     private final Map<String, ServiceMethod> methodsByName = new HashMap<>();
     private List<ServiceMethod> methods = List.of();
     private List<TableType> tables = List.of();
     private TableType[] searched = {};
 
-    ServiceType(Program program, String name, int shards, int firstSlot, boolean keepsTimerIds) {
+    ServiceType(Program program, String name, int shards, int firstSlot, boolean reshardable) {
         this.program = program;
         this.name = name;
         this.shards = shards;
         this.firstSlot = firstSlot;
-        this.keepsTimerIds = keepsTimerIds;
+        this.reshardable = reshardable;
         // Without it, equal keys of services with equal shard counts would always land on the same numbers.
         this.salt = name.hashCode() * GOLDEN_RATIO;
     }
@@ -53,14 +54,20 @@ public final class ServiceType {
         return shards > 1;
     }
 
-    /** Whether its code may do anything with a timer's id but drop it. */
-    public boolean keepsTimerIds() {
-        return keepsTimerIds;
+    /** Why its number of shards must stay as it is declared, and what to do about that. Null if it may change. */
+    public @Nullable String whyNotResharded() {
+        List<String> uses = program.apiCalls().shardNumbers();
+        return reshardable || uses.isEmpty()
+                ? null
+                : "its application uses the numbers of shards: "
+                        + String.join(", ", uses.subList(0, Math.min(uses.size(), USES_SHOWN)))
+                        + ". If all such code is right with any number of " + name + "'s shards, say so with"
+                        + " @Service(reshardable = true). Otherwise find shards by @ShardKey or askAll";
     }
 
     /** Whether an update may put the id of a timer that it sets in a row that is not its own shard key's. */
     public boolean mayMisplaceTimerIds(boolean hasShardKey) {
-        return keepsTimerIds
+        return program.apiCalls().usesTimerIds()
                 && isSharded()
                 && !(hasShardKey && tables.stream().allMatch(table -> table.owner() != null));
     }

@@ -9,9 +9,7 @@ import dev.stillframe.api.Recursive;
 import dev.stillframe.api.ShardKey;
 import dev.stillframe.api.Update;
 import dev.stillframe.core.app.ServiceMethod.Kind;
-import dev.stillframe.core.sandbox.KeyedLookups;
 import dev.stillframe.core.sandbox.Problems;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
@@ -83,23 +81,6 @@ record Signature(Method method, Kind kind) {
         }
         RecordComponent component = keyComponent();
         return component != null ? component.getType() : argumentIsKey() ? method.getParameterTypes()[1] : null;
-    }
-
-    /** Whether a lookup is this method's, and gives a table with keys of this type the method's shard key. */
-    boolean isKeyedAs(KeyedLookups.Lookup lookup, int part, Class<?> partType) {
-        Class<?> key = keyType();
-        RecordComponent component = keyComponent();
-        return key != null
-                && lookup.className().equals(method.getDeclaringClass().getName())
-                && lookup.method().equals(method.getName())
-                && lookup.descriptor()
-                        .equals(MethodType.methodType(method.getReturnType(), method.getParameterTypes())
-                                .descriptorString())
-                && (component == null ? "" : component.getName())
-                        .equals(lookup.accessors().get(part))
-                && MethodType.methodType(key)
-                        .wrap()
-                        .equals(MethodType.methodType(partType).wrap());
     }
 
     private boolean argumentIsKey() {

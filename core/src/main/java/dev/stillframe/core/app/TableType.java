@@ -15,9 +15,8 @@ public final class TableType {
     private final KeyCodec key;
     private final Codec value;
     private final @Nullable RowOwner owner;
-    private final @Nullable RowOwner finder;
 
-    TableType(ServiceType service, int index, Table<?, ?> declared, KeyCodec key, Codec value, @Nullable String foundBy)
+    TableType(ServiceType service, int index, Table<?, ?> declared, KeyCodec key, Codec value)
             throws UnsupportedTypeException {
         this.service = service;
         this.index = index;
@@ -26,7 +25,6 @@ public final class TableType {
         this.key = key;
         this.value = value;
         this.owner = RowOwner.of(this);
-        this.finder = foundBy != null && !saysWhoseItsRowsAre() ? RowOwner.by(foundBy, this) : null;
     }
 
     public String name() {
@@ -55,14 +53,9 @@ public final class TableType {
         return owner;
     }
 
-    /** Whether it declares nothing, and this version's code could never find the row with a key in this shard. */
-    public boolean isNeverFound(Object row, int shard, int shards) {
-        return finder != null && finder.shardOf(row, shards) != shard;
-    }
-
-    /** Whether it declares a shard key, or that it is each shard's own. */
-    public boolean saysWhoseItsRowsAre() {
-        return declared.shardKey().isPresent() || declared.isPerShard();
+    /** Whether its service has shards, and it says nothing of where its rows belong. No such jar is deployed, but one may be stored. */
+    public boolean isUndeclared() {
+        return service.isSharded() && owner == null && !declared.isPerShard();
     }
 
     /** Where its rows lie: a later table that has its name and other types must not find them. */

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * may outlive any number of versions that lack their table, handler or field.
  */
 public final class TypeHistory {
+    public static final String OTHER_KEY =
+            "has another shard key than it has had, so its calls would miss their rows; give the method a new name";
+
     /** What picks a method's shard. Without a shard key, the layout is empty. */
     private record ShardKey(String component, String layout, List<List<String>> constants) {
         static ShardKey of(ServiceMethod method) {
@@ -56,10 +59,7 @@ public final class TypeHistory {
         }
     }
 
-    /** A method's recipe is stored among the shard keys, under its name and this ending, in the place of the constants. */
-    private static final String RECIPE = " recipe";
-
-    /** So are its {@link #places}. */
+    /** A method's {@link #places} are stored among the shard keys, under its name and this ending, as the constants. */
     private static final String PLACES = " places";
 
     private final String application;
@@ -72,9 +72,6 @@ public final class TypeHistory {
 
     /** For each of those, where the constants of its key's enums have been in any version. A place picks the shard. */
     private final SortedMap<String, SortedSet<String>> places = new TreeMap<>();
-
-    /** For each of those that has a shard key, the newest, with the enum constants that a rollback has taken from it. */
-    private final SortedMap<String, KeyRecipe> recipes = new TreeMap<>();
 
     private final FieldKinds kinds = new FieldKinds();
 
@@ -91,11 +88,10 @@ public final class TypeHistory {
         for (int left = in.count(); left > 0; left--) {
             String name = in.string();
             var key = new ShardKey(in.string(), in.string(), in.list(_ -> in.list(Decoder::string)));
-            if (name.endsWith(RECIPE)) {
-                history.recipes.put(name.replace(RECIPE, ""), KeyRecipe.of(key.constants()));
-            } else if (name.endsWith(PLACES)) {
+            if (name.endsWith(PLACES)) {
                 history.addPlaces(name.replace(PLACES, ""), key.constants().getFirst().stream());
-            } else {
+            } else if (!name.contains(" ")) {
+                // No method has a space in its name.
                 history.addKey(name, key);
             }
         }
@@ -108,7 +104,7 @@ public final class TypeHistory {
                         shapes.entrySet(),
                         (slot, _) -> out.string(slot.getKey()).list(slot.getValue(), TypeShape::write));
         SortedMap<String, ShardKey> stored = new TreeMap<>(keys);
-        recipes.forEach((method, recipe) -> stored.put(method + RECIPE, new ShardKey("", "", recipe.toLists())));
+
         places.forEach((method, all) -> stored.put(method + PLACES, new ShardKey("", "", List.of(List.copyOf(all)))));
         return out.list(
                 stored.entrySet(),
@@ -134,24 +130,10 @@ public final class TypeHistory {
             if (method.kind() == ServiceMethod.Kind.CALLBACK) {
                 add(outcomeOf(method), method.reply());
             }
-            addShardKeyOf(method);
-        }
-    }
-
-    /** Makes it the newest of its name, if its service is sharded. */
-    public void addShardKeyOf(ServiceMethod method) {
-        if (method.service().isSharded()) {
-            addKey(method.name(), ShardKey.of(method));
-            ServiceMethod.Key key = method.key();
-            if (key != null) {
-                addRecipe(method.name(), key.recipe());
+            if (service.isSharded()) {
+                addKey(method.name(), ShardKey.of(method));
             }
         }
-    }
-
-    /** Whether it has a shard key, and no namesake is on record. */
-    public boolean lacksShardKeyOf(ServiceMethod method) {
-        return method.key() != null && !keys.containsKey(method.name());
     }
 
     /** Makes another history's versions the newest. */
@@ -159,7 +141,6 @@ public final class TypeHistory {
         later.shapes.forEach((slot, newest) -> add(slot, newest.stream()));
         later.keys.forEach(this::addKey);
         later.places.forEach((method, all) -> addPlaces(method, all.stream()));
-        later.recipes.forEach(this::addRecipe);
     }
 
     /** What another version would get wrong in a stored row, if anything. */
@@ -185,7 +166,6 @@ public final class TypeHistory {
     public void forgetShardKeys() {
         keys.clear();
         places.clear();
-        recipes.clear();
     }
 
     /** Another version's methods that pick other shards than they last did. */
@@ -200,18 +180,10 @@ public final class TypeHistory {
         return changed;
     }
 
-    /** Why another version's method might not come to the rows that its namesakes have put by their shard keys, if it might not. */
-    public @Nullable String misplacing(ServiceMethod method) {
+    /** Whether another version's method has a shard key, and a namesake has had one that picked other shards. */
+    public boolean hadOtherShardKey(ServiceMethod method) {
         ShardKey old = keys.get(method.name());
-        ServiceMethod.Key key = method.key();
-        if (old == null || old.layout().isEmpty() || key == null) {
-            return null;
-        }
-        if (!picksAsBefore(method, old)) {
-            return Upgrade.OTHER_KEY;
-        }
-        KeyRecipe recipe = recipes.get(method.name());
-        return recipe == null || recipe.agreesWith(key.recipe()) ? null : Upgrade.OTHER_RECIPE;
+        return old != null && !old.layout().isEmpty() && method.key() != null && !picksAsBefore(method, old);
     }
 
     private boolean picksAsBefore(ServiceMethod method, ShardKey old) {
@@ -237,10 +209,6 @@ public final class TypeHistory {
     private void addPlaces(String method, Stream<String> more) {
         more.forEach(
                 place -> places.computeIfAbsent(method, _ -> new TreeSet<>()).add(place));
-    }
-
-    private void addRecipe(String method, KeyRecipe newest) {
-        recipes.merge(method, newest, (old, _) -> old.agreesWith(newest) ? old.with(newest) : newest);
     }
 
     private void add(String slot, Codec codec) {

@@ -4,7 +4,6 @@ import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Evolution;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,27 +18,19 @@ import org.jspecify.annotations.Nullable;
  * a rollback may remove a handler or a callback.
  */
 final class Upgrade {
-    static final String OTHER_KEY = "has another shard key, so its calls would miss their rows";
-    static final String OTHER_RECIPE =
-            "has a constructor that makes another shard key of the same argument, or uses code that has changed,"
-                    + " so its calls might miss their rows; add a method with a new name";
-
     private static final long TRIAL_STEPS = 5_000_000;
     private static final long TRIAL_BYTES = 32 << 20;
 
     private final List<String> obstacles = new ArrayList<>();
     private final boolean rollback;
 
-    /** Of both versions, the methods that no call from the other can reach. */
-    private final Set<ServiceMethod> local;
+    private Upgrade(boolean rollback) {
 
-    private Upgrade(boolean rollback, Set<ServiceMethod> local) {
-        this.local = local;
         this.rollback = rollback;
     }
 
-    static List<String> obstacles(Program deployed, Program next, boolean rollback, Set<ServiceMethod> local) {
-        var upgrade = new Upgrade(rollback, local);
+    static List<String> obstacles(Program deployed, Program next, boolean rollback) {
+        var upgrade = new Upgrade(rollback);
         List<String> order = next.services().stream().map(ServiceType::name).toList();
         for (int place = 0; place < deployed.services().size(); place++) {
             ServiceType old = deployed.services().get(place);
@@ -95,11 +86,9 @@ final class Upgrade {
 
     private void compare(ServiceMethod old, ServiceMethod next) {
         if (old.service().isSharded() && !picksTheSameShard(old.key(), next.key())) {
-            refuse(old, OTHER_KEY);
-        } else if (!rollback && old.service().isSharded() && altersItsShardKeyOtherwise(old, next)) {
-            refuse(old, OTHER_RECIPE);
+            refuse(old, TypeHistory.OTHER_KEY);
         }
-        if ((!old.isLinked() && !next.isLinked()) || (local.contains(old) && local.contains(next))) {
+        if (!old.isLinked() && !next.isLinked()) {
             return;
         }
         if (old.kind() != next.kind()) {
@@ -150,12 +139,6 @@ final class Upgrade {
         } catch (OverBudget e) {
             return List.of("when its constructors were tried, " + e.getMessage());
         }
-    }
-
-    private static boolean altersItsShardKeyOtherwise(ServiceMethod old, ServiceMethod next) {
-        ServiceMethod.Key before = old.key();
-        ServiceMethod.Key after = next.key();
-        return before != null && after != null && !after.recipe().includes(before.recipe());
     }
 
     private boolean picksTheSameShard(ServiceMethod.@Nullable Key old, ServiceMethod.@Nullable Key next) {

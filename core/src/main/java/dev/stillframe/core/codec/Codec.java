@@ -108,7 +108,12 @@ public abstract class Codec extends Part {
 
     /** Throws {@link BadValueException} for any fault of the text, and for a constructor's runtime exception. */
     public final @Nullable Object fromJson(byte[] json) {
-        return JsonInput.read(json, this);
+        return fromJson(json, KeptKey.NONE);
+    }
+
+    /** The same, for an argument whose shard key no constructor may alter. */
+    public final @Nullable Object fromJson(byte[] json, KeptKey keptKey) {
+        return JsonInput.read(json, this, keptKey);
     }
 
     /**

@@ -34,22 +34,24 @@ final class JsonInput {
     private static final byte[] EMPTY_OBJECT = {'{', '}'};
 
     final JsonParser parser;
+    final KeptKey keptKey;
     private final byte[] text;
     private @Nullable Map<Long, String> discriminators;
 
-    private JsonInput(byte[] text, JsonParser parser) {
+    private JsonInput(byte[] text, JsonParser parser, KeptKey keptKey) {
+        this.keptKey = keptKey;
         this.text = text;
         this.parser = parser;
     }
 
-    static @Nullable Object read(byte[] json, Codec codec) {
+    static @Nullable Object read(byte[] json, Codec codec, KeptKey keptKey) {
         boolean marked = json.length >= BOM.length && Arrays.equals(json, 0, BOM.length, BOM, 0, BOM.length);
         byte[] text = marked ? Arrays.copyOfRange(json, BOM.length, json.length) : json;
         try (JsonParser parser = parserOf(text)) {
-            JsonInput in = new JsonInput(text, parser);
+            JsonInput in = new JsonInput(text, parser, keptKey);
             if (parser.nextToken() == null) {
                 if (codec.holdsNothing()) {
-                    return read(EMPTY_OBJECT, codec);
+                    return read(EMPTY_OBJECT, codec, keptKey);
                 }
                 throw new BadValueException("malformed JSON: the text is empty");
             }

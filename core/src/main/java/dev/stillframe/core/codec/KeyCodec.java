@@ -5,6 +5,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,19 @@ public abstract class KeyCodec {
      */
     public long shardHash(@Nullable Object key) {
         return fnv1a(toBytes(key));
+    }
+
+    /**
+     * The {@link #shardHash} of one field in every record that has these leading components, or of the whole record if the
+     * field's name is empty. It is empty if they leave that open.
+     */
+    public OptionalLong shardHashFixedBy(Object[] leading, String field) {
+        return OptionalLong.empty();
+    }
+
+    /** The leading components that two records have in common, and so every key between them has. */
+    public Object[] commonPrefix(Object one, Object other) {
+        return new Object[0];
     }
 
     /** Tells apart types whose keys' bytes mean different things. No upgrade that can read the keys changes it. */

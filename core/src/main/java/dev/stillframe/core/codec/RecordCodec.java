@@ -230,7 +230,9 @@ final class RecordCodec extends Codec {
                 throw JsonInput.malformed(e).inField(name);
             }
         }
-        return complete(components, given, inside);
+        Object value = complete(components, given, inside);
+        in.keptKey.check(this, components, value);
+        return value;
     }
 
     private Object complete(@Nullable Object[] components, boolean[] given, int inside) {

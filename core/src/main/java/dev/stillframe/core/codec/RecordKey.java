@@ -2,8 +2,10 @@ package dev.stillframe.core.codec;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The components in the order of their declaration, with nothing between them. */
@@ -44,6 +46,33 @@ final class RecordKey extends KeyCodec {
     @Override
     public long shardHash(@Nullable Object key) {
         return components.length == 1 ? components[0].shardHash(access.get(checked(key), 0)) : super.shardHash(key);
+    }
+
+    @Override
+    public OptionalLong shardHashFixedBy(Object[] leading, String field) {
+        int last = field.isEmpty() ? components.length - 1 : names.indexOf(field);
+        if (last < 0 || last >= leading.length) {
+            return OptionalLong.empty();
+        }
+        if (!field.isEmpty() || components.length == 1) {
+            return OptionalLong.of(components[last].shardHash(leading[last]));
+        }
+        var whole = new Encoder();
+        writePrefix(leading, whole);
+        return OptionalLong.of(fnv1a(whole.toBytes()));
+    }
+
+    @Override
+    public Object[] commonPrefix(Object one, Object other) {
+        List<Object> common = new ArrayList<>();
+        for (int i = 0; i < components.length; i++) {
+            Object own = components[i].checked(access.get(one, i));
+            if (!components[i].identity(own).equals(components[i].identity(access.get(other, i)))) {
+                break;
+            }
+            common.add(own);
+        }
+        return common.toArray();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.runtime.call.Code;
@@ -135,6 +136,11 @@ final class Statuses {
                     "it has become a reader since it started: restart it, to give it a reader's threads and memory");
         }
         protocols.catalogs.problems().forEach(warnings::add);
+        protocols.catalogs.latest().placements().stream()
+                .map(Placement::program)
+                .filter(program -> !program.undeclaredTables().isEmpty())
+                .forEach(program ->
+                        warnings.add("updates of " + program + " are refused, since " + program.whyUndeclared()));
         warnings.addAll(protocols.feeds.warnings());
         return warnings;
     }

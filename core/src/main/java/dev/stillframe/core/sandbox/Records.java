@@ -4,12 +4,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.AnnotationNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
@@ -46,8 +49,7 @@ final class Records {
             return false;
         }
         boolean marked = type.recordComponents.stream()
-                .anyMatch(component ->
-                        component.name.equals(method.name) && Recipes.marksKey(component.visibleAnnotations));
+                .anyMatch(component -> component.name.equals(method.name) && marksKey(component.visibleAnnotations));
         List<AbstractInsnNode> work = work(method);
         return marked && !(work.size() == 2 && work.getFirst().getOpcode() == Opcodes.GETFIELD);
     }
@@ -63,34 +65,39 @@ final class Records {
                 > 2;
     }
 
-    /** Whether that constructor may keep other values than it is given. One that only checks them does not. */
-    static boolean altersArguments(ClassNode type) {
-        return canonicalConstructor(type).anyMatch(method -> {
-            Map<String, Integer> slots = new HashMap<>();
-            int locals = 1;
-            for (RecordComponentNode component : type.recordComponents) {
-                slots.put(component.name, locals);
-                locals += Type.getType(component.descriptor).getSize();
-            }
-            for (AbstractInsnNode instruction : method.instructions) {
-                boolean alters = switch (instruction) {
-                    case VarInsnNode store -> store.getOpcode() >= Opcodes.ISTORE && store.var < locals;
-                    case IincInsnNode increment -> increment.var < locals;
-                    case FieldInsnNode put
-                    when put.getOpcode() == Opcodes.PUTFIELD ->
-                        !(put.getPrevious() instanceof VarInsnNode load
-                                && load.var == slots.getOrDefault(put.name, -1));
-                    default -> false;
-                };
-                if (alters) {
-                    return true;
-                }
-            }
-            return false;
-        });
+    /** The components of which that constructor may keep other values than it is given. One that only checks them has none. */
+    static Set<String> assignedComponents(ClassNode type) {
+        Map<Integer, String> bySlot = new HashMap<>();
+        int slot = 1;
+        for (RecordComponentNode component : type.recordComponents) {
+            bySlot.put(slot, component.name);
+            slot += Type.getType(component.descriptor).getSize();
+        }
+        return canonicalConstructor(type)
+                .flatMap(method -> Arrays.stream(method.instructions.toArray()))
+                .flatMap(instruction -> Stream.ofNullable(assignedBy(instruction, bySlot)))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
-    static Stream<MethodNode> canonicalConstructor(ClassNode type) {
+    private static @Nullable String assignedBy(AbstractInsnNode instruction, Map<Integer, String> bySlot) {
+        return switch (instruction) {
+            case VarInsnNode store when store.getOpcode() >= Opcodes.ISTORE -> bySlot.get(store.var);
+            case IincInsnNode increment -> bySlot.get(increment.var);
+            case FieldInsnNode put
+            when put.getOpcode() == Opcodes.PUTFIELD ->
+                put.getPrevious() instanceof VarInsnNode load && put.name.equals(bySlot.get(load.var))
+                        ? null
+                        : put.name;
+            default -> null;
+        };
+    }
+
+    private static boolean marksKey(@Nullable List<AnnotationNode> annotations) {
+        return annotations != null
+                && annotations.stream().anyMatch(mark -> mark.desc.equals("L" + Bytecode.API + "ShardKey;"));
+    }
+
+    private static Stream<MethodNode> canonicalConstructor(ClassNode type) {
         if (type.recordComponents == null) {
             return Stream.empty();
         }

@@ -3,7 +3,6 @@ package dev.stillframe.core.sandbox;
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Outcome;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
@@ -19,8 +18,6 @@ import org.objectweb.asm.tree.ClassNode;
 
 /** One jar's classes: checked, rewritten and loaded. */
 public final class Sandbox {
-    /** Stands in a recipe that also depends on its record's type arguments. */
-    public static final String GENERIC = "generic";
 
     private static final Entry SUPPLIER = new Entry() {
         @Override
@@ -39,27 +36,21 @@ public final class Sandbox {
     private final List<Class<?>> classes = new ArrayList<>();
     private final Class<?> application;
 
-    /** The records with constructors of their own, and whether each may alter its arguments. */
-    private final Map<String, Boolean> constructing;
+    /** The records with constructors of their own, and the components that each assigns to. */
+    private final Map<String, Set<String>> constructing;
 
-    private final Map<String, List<KeyedLookups.Lookup>> lookups;
-    private final Map<String, Set<String>> recipes;
-    private final Set<String> keepersOfTimerIds;
+    private final ApiCalls apiCalls;
     private final long codeBytes;
 
     private Sandbox(
             SandboxLoader loader,
             Classes reached,
             List<Link> links,
-            Map<String, Boolean> constructing,
-            Map<String, Set<String>> recipes,
-            Map<String, List<KeyedLookups.Lookup>> lookups,
-            Set<String> keepersOfTimerIds)
+            Map<String, Set<String>> constructing,
+            ApiCalls apiCalls)
             throws ReflectiveOperationException {
         this.constructing = constructing;
-        this.recipes = recipes;
-        this.lookups = lookups;
-        this.keepersOfTimerIds = keepersOfTimerIds;
+        this.apiCalls = apiCalls;
         this.codeBytes = loader.fileBytes() * LOADED_BYTES_PER_BYTE;
         this.loader = loader;
         this.links = links;
@@ -82,12 +73,11 @@ public final class Sandbox {
         if (reached == null || problems.any()) {
             return null;
         }
-        Map<String, Boolean> constructing = reached.all().stream()
+        Map<String, Set<String>> constructing = reached.all().stream()
                 .filter(Records::hasOwnConstructor)
-                .collect(Collectors.toUnmodifiableMap(type -> Bytecode.javaName(type.name), Records::altersArguments));
-        Map<String, List<KeyedLookups.Lookup>> lookups = KeyedLookups.in(reached);
-        Map<String, Set<String>> recipes = Recipes.of(reached);
-        Set<String> keepersOfTimerIds = Cancellations.keepersOfIds(reached);
+                .collect(Collectors.toUnmodifiableMap(
+                        type -> Bytecode.javaName(type.name), Records::assignedComponents));
+        ApiCalls apiCalls = ApiCalls.in(reached);
         var rewriter = new Rewriter(reached, problems);
         Map<String, byte[]> rewritten = rewriter.rewrite();
         if (problems.any()) {
@@ -99,9 +89,7 @@ public final class Sandbox {
                     reached,
                     rewriter.links(),
                     constructing,
-                    recipes,
-                    lookups,
-                    keepersOfTimerIds);
+                    apiCalls);
         } catch (ReflectiveOperationException | LinkageError e) {
             problems.add("the jar", "cannot be loaded: " + e);
             return null;
@@ -131,22 +119,18 @@ public final class Sandbox {
 
     /** Whether one of the application's records may keep other values than it is given. */
     public boolean altersArguments(Class<?> record) {
-        return constructing.getOrDefault(record.getName(), false);
+        return !constructing.getOrDefault(record.getName(), Set.of()).isEmpty();
     }
 
-    /** All reads of the table in a static field, if each is a {@link KeyedLookups.Lookup}, or else none. */
-    public List<KeyedLookups.Lookup> lookupsOf(Field table) {
-        return lookups.getOrDefault(table.getDeclaringClass().getName() + "." + table.getName(), List.of());
+    /** The same of one component. */
+    public boolean assignsTo(RecordComponent component) {
+        return constructing
+                .getOrDefault(component.getDeclaringRecord().getName(), Set.of())
+                .contains(component.getName());
     }
 
-    /** What a record's constructor makes a component of, which is nothing if it keeps it as it is given. See {@link Recipes}. */
-    public Set<String> recipeOf(RecordComponent component) {
-        return recipes.getOrDefault(component.getDeclaringRecord().getName() + "." + component.getName(), Set.of());
-    }
-
-    /** Whether a service's code may do anything with a timer's id but drop it. */
-    public boolean keepsTimerIds(Class<?> service) {
-        return keepersOfTimerIds.contains(service.getName());
+    public ApiCalls apiCalls() {
+        return apiCalls;
     }
 
     /** An estimate of the memory that the classes take. */

@@ -16,7 +16,7 @@ class UpgradeTest {
             record Ask(@ShardKey int product, int region) {}
             record Region(int code, String name) {}
             @Service(name = "prices", shards = 2) class Prices {
-                static final Table<Integer, Offer> OFFERS = Table.of("offers", Integer.class, Offer.class);
+                static final Table<Integer, Offer> OFFERS = Table.of("offers", Integer.class, Offer.class).perShard();
                 public static String quote(Read cx, Ask ask) { return "" + cx.call(Tax::rate, null); }
             }
             @Service(name = "tax") class Tax {

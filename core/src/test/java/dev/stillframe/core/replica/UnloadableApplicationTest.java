@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class UnloadableApplicationTest {
     private static final String SHOP = """
             @Application(name = "shop", services = Shop.class) @Service(name = "shop", shards = 2) class Shop {
-                static final Table<Integer, Integer> VISITS = Table.of("visits", Integer.class, Integer.class);
+                static final Table<Integer, Integer> VISITS = Table.of("visits", Integer.class, Integer.class).perShard();
                 // constants
                 @Exposed public static int visit(Update cx, @ShardKey int id) {
                     cx.put(VISITS, id, cx.get(VISITS, id).orElse(0) + 1);

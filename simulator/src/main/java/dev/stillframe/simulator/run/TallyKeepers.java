@@ -3,6 +3,7 @@ package dev.stillframe.simulator.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -86,15 +87,25 @@ final class TallyKeepers {
 
     private void inspect(int owner) {
         boolean census = stopped || dice.chance(0.3);
-        send(Request.read("tally", census ? "census" : "holding", argument(owner), tokens[owner]), answer -> {
+        Request read = census || owner % 4 != 3
+                ? Request.read("tally", census ? "census" : "holding", argument(owner), tokens[owner])
+                : peekAt(owner);
+        send(read, answer -> {
             JsonNode result = answer.path("result");
-            check(owner, census ? result.valueStream().toList() : List.of(result));
+            if (!answer.isMissingNode()) {
+                check(owner, census ? result.valueStream().toList() : List.of(result));
+            }
             if (stopped) {
                 busy--;
             } else {
                 cluster.timeline().after((long) (dice.random().nextDouble(2) * gapMicros), () -> count(owner));
             }
         });
+    }
+
+    private Request peekAt(int owner) {
+        String peek = "{\"neighbour\": " + counts[owner] + ", \"owner\": " + owner + "}";
+        return Request.read("tally", "peek", peek.getBytes(UTF_8), tokens[owner]);
     }
 
     private void check(int owner, List<JsonNode> holdings) {
@@ -127,6 +138,11 @@ final class TallyKeepers {
                 case Failure failure
                 when PASSING.contains(failure.code()) ->
                     cluster.timeline().after(dice.duration(5, 200), () -> send(request, done));
+                case Failure failure
+                when request.method().equals("peek") && failure.message().contains("wrong shard") -> {
+                    coverage.add("wrong_shards_refused", 1);
+                    done.accept(MissingNode.getInstance());
+                }
                 case Failure failure -> {
                     broke("tally." + request.method() + " got " + failure);
                     busy--;

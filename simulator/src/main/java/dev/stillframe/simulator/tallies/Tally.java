@@ -10,7 +10,7 @@ import dev.stillframe.api.Update;
 import java.util.List;
 
 /** Counts for each owner, keeps a window of marks that the count alone fixes, and has some owners tell the next one. */
-@Service(name = "tally", shards = 2)
+@Service(name = "tally", shards = 2, reshardable = true)
 public final class Tally {
     public static final int WINDOW = 12;
 
@@ -32,6 +32,9 @@ public final class Tally {
 
     /** The count of the owner before this one. */
     public record Echo(@ShardKey int owner, int count) {}
+
+    /** Names an owner, and is sent to another's shard. */
+    public record Peek(@ShardKey int neighbour, int owner) {}
 
     private Tally() {}
 
@@ -68,6 +71,16 @@ public final class Tally {
                 marks,
                 cx.get(ECHOES, owner).orElse(0),
                 atHome);
+    }
+
+    /** It must be refused unless the two share a shard in its frame, although it catches everything. */
+    @Exposed
+    public static Holding peek(Read cx, Peek peek) {
+        try {
+            return holding(cx, peek.owner());
+        } catch (RuntimeException e) {
+            return new Holding(peek.owner(), 0, List.of(), 0, false);
+        }
     }
 
     /** What every shard has of every owner. */

@@ -7,6 +7,86 @@ final class ShardBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "A get in the wrong shard finds nothing",
+                            "group/run/Run.java",
+                            "unless(RowPlaces.whyNotSought(shard, table, key), Optional.empty())",
+                            "Optional.empty()"),
+                    "WrongShardTest",
+                    "theRefusalNamesTheRowAndBothShards"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "An update goes on after a lookup in the wrong shard",
+                            "updates/block/UpdateRun.java",
+                            "return task.shardKeyHash().isEmpty() &&",
+                            "return"),
+                    "WrongShardTest",
+                    "anUpdateThatLooksInTheWrongShardChangesNothing"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A call that moves forgets that its shard was named",
+                            "reads/chain/Question.java",
+                            "new Invocation(owner, read, value, byNumber)",
+                            "new Invocation(owner, read, value)"),
+                    "WrongShardTest",
+                    "aCallThatHasMovedIsJudgedAsItWasMade"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A call by key repeats one of askAll",
+                            "reads/chain/Repeats.java",
+                            "&& known.byNumber == call.byNumber",
+                            ""),
+                    "WrongShardTest",
+                    "anAnswerToAskAllIsNotReusedForACallByKey"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A stored jar writes its undeclared table",
+                            "group/run/RowPlaces.java",
+                            "return table.isUndeclared() ?",
+                            "return table.index() < 0 ?"),
+                    "UndeclaredTablesTest",
+                    "aStoredJarReadsAndDeletesButPutsNothingUntilItIsReplaced"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A message fails for an undeclared table",
+                            "updates/block/UpdateRun.java",
+                            "task.letter() != null ? Code.UNAVAILABLE",
+                            "task.letter() == null ? Code.UNAVAILABLE"),
+                    "UndeclaredTablesTest",
+                    "itsMessagesWaitInOrder"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A constructor may alter a shard key",
+                            "group/run/Arguments.java",
+                            "ServiceMethod::keptKey",
+                            "_ -> KeptKey.NONE"),
+                    "KeptKeysTest",
+                    "soIsARead"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A retry is not sought where a constructor had sent it",
+                            "updates/submit/Parsed.java",
+                            "Arguments.bindPast(",
+                            "Arguments.bind("),
+                    "ReroutedRetriesTest",
+                    "aRetryGetsItsFirstReplyFromTheMendedVersion"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A method returns with another shard key",
+                            "updates/deploy/ReturningServiceCheck.java",
+                            "checkReturningMethods(service);",
+                            ""),
+                    "ReturningShardKeysTest",
+                    "aMethodCannotReturnWithAnotherHoweverItsTablesAreDeclared"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Code that uses the numbers of shards is resharded",
+                            "across/reshard/Obstacles.java",
+                            "String reason = service.whyNotResharded();",
+                            "String reason = null;"),
+                    "ReshardTest",
+                    "whereShardNumbersAreUsedOnlyAServiceThatSaysSoIsResharded"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "A move begins between a deployment's rounds",
                             "across/move/Move.java",
                             "|| Reservation.inForce(state, stamp) != null",

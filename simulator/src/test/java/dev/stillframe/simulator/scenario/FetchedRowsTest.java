@@ -25,9 +25,9 @@ class FetchedRowsTest {
             @Application(name = "shop", services = {Items.class, Stock.class}) class Shop {}
 
             @Service(name = "items", shards = 2) class Items {
-                static final Table<Integer, String> TEXTS = Table.of("texts", Integer.class, String.class);
+                static final Table<Integer, String> TEXTS = Table.of("texts", Integer.class, String.class).perShard();
 
-                static final Table<Integer, Spoilt> SPOILT = Table.of("spoilt", Integer.class, Spoilt.class);
+                static final Table<Integer, Spoilt> SPOILT = Table.of("spoilt", Integer.class, Spoilt.class).perShard();
 
                 /** It can be written, but not read back. */
                 record Spoilt(int age, String text) { Spoilt { if (age++ > 0) { throw new IllegalStateException(); } } }
@@ -58,7 +58,7 @@ class FetchedRowsTest {
             }
 
             @Service(name = "stock", shards = 2) class Stock {
-                static final Table<Integer, String> LEVELS = Table.of("levels", Integer.class, String.class);
+                static final Table<Integer, String> LEVELS = Table.of("levels", Integer.class, String.class).perShard();
 
                 @Exposed public static void add(Update cx, @ShardKey int id) {
                     cx.put(LEVELS, id, cx.get(LEVELS, id).orElse("x".repeat(70_000)) + "x");

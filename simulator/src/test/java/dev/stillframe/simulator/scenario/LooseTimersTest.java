@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whether a split may take a timer along depends on the version that set it, not on the one that runs. */
 class LooseTimersTest {
@@ -14,10 +12,9 @@ class LooseTimersTest {
     private static final String DROP = "cx.sendAt(cx.now().plusSeconds(20), Bills::lapse, id);";
     private static final String RETURN = "return cx.sendAt(cx.now().plusSeconds(20), Bills::lapse, 1);";
 
-    @ParameterizedTest
-    @ValueSource(strings = {"", ".perShard()"})
-    void oneFromBeforeItsTableWasDeclaredIsWaitedFor(String before) {
-        var stage = new Stage(jar(before, KEEP, "return 0;"), 1);
+    @Test
+    void oneFromBeforeItsTableHadAShardKeyIsWaitedFor() {
+        var stage = new Stage(jar(".perShard()", KEEP, "return 0;"), 1);
         stage.update(0, "bills.hold", 7).result();
         stage.cluster.deploy(jar(DECLARED, KEEP, "return 0;"), 1);
 
@@ -30,7 +27,7 @@ class LooseTimersTest {
 
     @Test
     void butNotIfItsIdWasDropped() {
-        var stage = new Stage(jar("", DROP, "return 0;"), 1);
+        var stage = new Stage(jar(".perShard()", DROP, "return 0;"), 1);
         stage.update(0, "bills.hold", 7).result();
         stage.cluster.deploy(jar(DECLARED, KEEP, "return 0;"), 1);
 

@@ -29,7 +29,7 @@ class ReshardTest {
             record Note(int product, long number) {}
             record Tag(String text, int product) {}
             record Take(@ShardKey int product, long number) {}
-            @Service(name = "prices", shards = 2) class Prices {
+            @Service(name = "prices", shards = 2, reshardable = true) class Prices {
                 static final Table<Integer, Integer> CENTS = Table.of("cents", Integer.class, Integer.class).shardedByKey();
                 static final Table<Note, String> NOTES = Table.of("notes", Note.class, String.class).shardedBy("product");
                 static final Table<String, Integer> ODD = Table.of("odd", String.class, Integer.class).perShard();
@@ -55,7 +55,7 @@ class ReshardTest {
                     return List.of(rows.size(), cx.scan(NOTES, null, null, 10_000).size(), rows.stream().mapToInt(Row::value).sum());
                 }
             }
-            @Service(name = "stock", shards = 2) class Stock {
+            @Service(name = "stock", shards = 2, reshardable = true) class Stock {
                 static final Table<Integer, Long> LAST = Table.of("last", Integer.class, Long.class).shardedByKey();
                 static final Table<Tag, Boolean> TAGS = Table.of("tags", Tag.class, Boolean.class).shardedBy("product");
                 public static boolean take(Update cx, Take take) {
@@ -293,13 +293,11 @@ class ReshardTest {
     }
 
     @Test
-    void codeThatNamesAShardKeepsOnlyThatServiceAsItIs() {
-        String first =
-                "public static List<Integer> first(Read cx) { return cx.askShard(0, Prices::totals, null).get(); }";
-        stage.cluster.deploy(
-                TestJars.compile(SOURCE.formatted("x").replace("static int sum(", first + "static int sum(")), 1);
+    void whereShardNumbersAreUsedOnlyAServiceThatSaysSoIsResharded() {
+        String silent = SOURCE.formatted("x").replaceFirst(", reshardable = true", "");
+        stage.cluster.deploy(TestJars.compile(silent), 1);
 
-        assertThat(request("prices", 4).message()).contains("depend on their numbers", "askShard at", "Front.first");
+        assertThat(request("prices", 4).message()).contains("shardOf at", "Prices.fill", "reshardable = true");
         reshard("stock", 4, () -> {});
     }
 

@@ -21,7 +21,7 @@ class ReturningServiceTest {
                 }
             }
             @Service(name = "points", shards = 2) class Points {
-                static final Table<Integer, Integer> USERS = Table.of("users", Integer.class, Integer.class);
+                static final Table<Integer, Integer> USERS = Table.of("users", Integer.class, Integer.class).perShard();
                 @Exposed public static void award(Update cx, Card card) { cx.put(USERS, card.user(), 5); }
                 @Exposed public static void later(Update cx, Card card) { cx.sendAt(cx.now().plusSeconds(900), Points::expire, card); }
                 public static void expire(Update cx, Card card) {}
@@ -79,7 +79,7 @@ class ReturningServiceTest {
     @Test
     void codeThatCountsOnShardNumbersReturnsOnlyWithItsShards() {
         String owned = SOURCE.replace("@ShardKey Tier tier, int user", "Tier tier, @ShardKey int user")
-                .replace("Integer.class);", "Integer.class).shardedByKey();");
+                .replace("perShard()", "shardedByKey()");
         byte[] numbering = TestJars.compile(owned.replace(
                 "cx.askAll(Points::sum, null).get().stream().mapToInt(sum -> sum).sum()",
                 "cx.askShard(0, Points::sum, null).get() + cx.askShard(1, Points::sum, null).get()"));

@@ -4,62 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.core.app.TestJars;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** No version looks for rows in other shards than a method of that name has put them in, whichever versions lie between. */
 class ReturningShardKeysTest {
-    private static final String KEPT = "(@ShardKey String office, String name) {}";
-    private static final String LOWERED =
-            "(@ShardKey String office, String name) { Account { office = office.toLowerCase(Locale.ROOT); } }";
+    private static final String PER_SHARD = ".perShard()";
+    private static final String BY_OFFICE = "(@ShardKey String office, String name) {}";
     private static final String BY_NAME = "(String office, @ShardKey String name) {}";
 
-    @ParameterizedTest
-    @ValueSource(strings = {LOWERED, BY_NAME})
-    void aMethodCannotReturnWithAnother(String changed) {
-        var stage = new Stage(jar("open", KEPT, ""), 2);
-        stage.cluster.deploy(jar("idle", KEPT, ""), 1);
-
-        assertRefused(stage, jar("open", changed, ""));
-        stage.cluster.deploy(jar("reopen", changed, ""), 1);
-        stage.cluster.deploy(jar("open", KEPT + " record Spare() {}", ""), 1);
-    }
-
-    /** Tables that say whose their rows are let such a history come about, as release 0.2.0 did. */
     @Test
-    void norMayARollbackHaveAnother() {
-        var stage = new Stage(jar("open", KEPT, ""), 2);
-        stage.cluster.deploy(jar("idle", KEPT, ""), 1);
-        stage.cluster.deploy(jar("open", LOWERED, ".shardedByKey()"), 1);
-        stage.cluster.deploy(jar("open", LOWERED, ""), 1);
+    void aMethodCannotReturnWithAnotherHoweverItsTablesAreDeclared() {
+        for (String declaration : List.of(PER_SHARD, ".shardedByKey()")) {
+            var stage = new Stage(jar("open", BY_OFFICE, declaration), 2);
+            stage.cluster.deploy(jar("idle", BY_OFFICE, declaration), 1);
 
-        assertRefused(stage, jar("open", KEPT, ""));
-        stage.cluster.deploy(jar("idle", KEPT, ""), 1);
-        assertRefused(stage, jar("open", KEPT, ""));
-        stage.cluster.deploy(jar("open", LOWERED, ""), 1);
-    }
-
-    @Test
-    void aRollbackMayLackAConstantWhichMustThenReturnAsItWas() {
-        var stage = new Stage(withBranches("A(\"a\")"), 2);
-        stage.cluster.deploy(withBranches("A(\"a\"), B(\"b\")"), 1);
-        stage.cluster.deploy(withBranches("A(\"a\")"), 1);
-
-        assertRefused(stage, withBranches("A(\"a\"), B(\"c\")"));
-        stage.cluster.deploy(withBranches("A(\"a\"), B(\"b\"), C(\"c\")"), 1);
-    }
-
-    @Test
-    void anotherConstantMayTakeThePlaceOfOneThatARollbackTook() {
-        var stage = new Stage(withBranches("A(\"a\")"), 2);
-        stage.cluster.deploy(withBranches("A(\"a\"), B(\"b\")"), 1);
-        stage.cluster.deploy(withBranches("A(\"a\")"), 1);
-        stage.cluster.deploy(withBranches("A(\"a\"), C(\"c\")"), 1);
-        stage.cluster.deploy(withBranches("A(\"a\")"), 1);
-
-        assertRefused(stage, withBranches("A(\"a\"), B(\"d\")"));
-        assertRefused(stage, withBranches("A(\"a\"), C(\"d\")"));
+            assertRefused(stage, jar("open", BY_NAME, declaration));
+            stage.cluster.deploy(jar("reopen", BY_NAME, declaration), 1);
+            stage.cluster.deploy(jar("open", BY_OFFICE + " record Spare() {}", declaration), 1);
+        }
     }
 
     @Test
@@ -77,52 +40,29 @@ class ReturningShardKeysTest {
     }
 
     private static byte[] withRegions(String constants) {
-        return jar("open", "(@ShardKey Region region, String name) {} enum Region { " + constants + " }", "");
+        return jar("open", "(@ShardKey Region region, String name) {} enum Region { " + constants + " }", PER_SHARD);
     }
 
-    @Test
-    void anEnumThatIsRenamedMayNotPrintOtherwiseOnItsReturn() {
-        var stage = new Stage(withPrinted("idle", "Country", "de"), 2);
-        stage.cluster.deploy(withPrinted("open", "Country", "de"), 1);
-        stage.cluster.deploy(withPrinted("idle", "Country", "de"), 1);
-
-        assertRefused(stage, withPrinted("open", "Nation", "deu"));
-        stage.cluster.deploy(withPrinted("open", "Country", "de"), 1);
-    }
-
-    private static byte[] withPrinted(String method, String type, String code) {
-        return jar(method, """
-                (@ShardKey String name, %1$s country) { Account { name = name.contains(":") ? name : country + ":" + name; } }
-                enum %1$s {
-                    DE("%2$s");
-                    final String code;
-                    %1$s(String code) { this.code = code; }
-                    @Override public String toString() { return code; }
-                }
-                """.formatted(type, code), "");
-    }
-
+    /** A constructor may alter a key that a service has sent, which no client has given. */
     @Test
     void aRollbackIsRefusedIfItWouldRunATimerInAnotherShard() {
         String source = """
-                record Hold(%s String user, %s String shop) {}
+                record Hold(@ShardKey String user) { Hold { %s } }
                 @Application(name = "bank", services = Bank.class) @Service(name = "bank", shards = 8) class Bank {
-                    @Exposed public static void hold(Update cx, @ShardKey String user) { %s }
-                    public static void %s(Update cx, Hold hold) {}
+                    @Exposed public static void hold(Update cx, @ShardKey String user) {
+                        cx.sendAt(cx.now().plusSeconds(600), Bank::open, new Hold(user));
+                    }
+                    public static void open(Update cx, Hold hold) {}
                 }
                 """;
-        String timer = "cx.sendAt(cx.now().plusSeconds(600), Bank::open, new Hold(user, \"shop\"));";
-        byte[] byUser = TestJars.compile(source.formatted("@ShardKey", "", "", "open"));
-        byte[] neither = TestJars.compile(source.formatted("@ShardKey", "", "", "idle"));
-        var stage = new Stage(byUser, 2);
-        stage.cluster.deploy(neither, 1);
-        stage.cluster.deploy(TestJars.compile(source.formatted("", "@ShardKey", timer, "open")), 1);
+        byte[] raising = TestJars.compile(source.formatted("user = user.toUpperCase(Locale.ROOT);"));
+        var stage = new Stage(raising, 2);
+        stage.cluster.deploy(TestJars.compile(source.formatted("")), 1);
         for (int user = 0; user < 8; user++) {
             stage.update(0, "bank.hold", "'u" + user + "'").result();
         }
-        stage.cluster.deploy(neither, 1);
 
-        assertRefused(stage, byUser);
+        assertRefused(stage, raising);
     }
 
     @Test
@@ -143,7 +83,7 @@ class ReturningShardKeysTest {
         return TestJars.compile("""
                 @Application(name = "bank", services = {Shop.class, Bank.class}) @Service(name = "shop") class Shop {}
                 @Service(name = "bank", shards = 4) class Bank {
-                    static final Table<String, Integer> ALL = Table.of("all", String.class, Integer.class);
+                    static final Table<String, Integer> ALL = Table.of("all", String.class, Integer.class).perShard();
                     @Exposed public static void %s(Update cx, @ShardKey %s who) { cx.put(ALL, "" + who, 0); }
                 }
                 """.formatted(method, key));
@@ -151,13 +91,6 @@ class ReturningShardKeysTest {
 
     private static void assertRefused(Stage stage, byte[] jar) {
         assertThatThrownBy(() -> stage.cluster.deploy(jar, 1)).hasMessageContainingAll("bank.open", "shard key");
-    }
-
-    private static byte[] withBranches(String constants) {
-        return jar("open", """
-                (@ShardKey String office, Branch branch, String name) { Account { office = branch.office; } }
-                enum Branch { %s; final String office; Branch(String office) { this.office = office; } }
-                """.formatted(constants), "");
     }
 
     private static byte[] jar(String method, String account, String declaration) {

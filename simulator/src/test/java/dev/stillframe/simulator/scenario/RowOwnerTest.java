@@ -33,7 +33,7 @@ class RowOwnerTest {
             }
             """;
 
-    private static final byte[] SILENT = jar("", "");
+    private static final byte[] PER_SHARD = jar(".perShard()", ".perShard()");
     private static final byte[] BY_TENANT = jar(".shardedBy(\"tenant\")", ".perShard()");
 
     /** Its methods' shard keys have no name that gives the mistake away. */
@@ -89,17 +89,19 @@ class RowOwnerTest {
     }
 
     @Test
-    void aProgramThatDeclaresNothingRunsAndMovesAndIsReshardedOnceItDeclares() {
-        var stage = new Stage(SILENT, 2);
+    void aTableOfEachShardsOwnMovesAndIsReshardedOnceItHasAShardKey() {
+        var stage = new Stage(PER_SHARD, 2);
         TENANTS.forEach(tenant -> stage.update(0, "bills.add", tenant).result());
 
-        assertThat(split(stage)).contains("bills.bills, bills.counter", ".shardedByKey()", ".perShard()");
+        assertThat(split(stage)).contains("bills.bills is each shard's own");
         stage.administer(0, 1, new Command.MoveShard("bills-1", 0)).body();
         stage.runFor(2_000);
         assertThat(stage.cluster.machine(0).replica().status().services()).containsEntry("bills-1", 0);
 
         stage.cluster.deploy(BY_TENANT, 1);
         assertThat(split(stage)).isEqualTo("done");
+        assertThat(rowsOf(stage)).containsOnly(1);
+        stage.cluster.deploy(PER_SHARD, 1);
         assertThat(rowsOf(stage)).containsOnly(1);
     }
 
@@ -113,7 +115,7 @@ class RowOwnerTest {
 
     @Test
     void aShardKeyThatStoredRowsContradictIsNotDeployed() {
-        var stage = new Stage(TestJars.compile(anonymous("")), 2);
+        var stage = new Stage(TestJars.compile(anonymous(".perShard()")), 2);
         TENANTS.forEach(tenant -> stage.update(0, "bills.add", tenant).result());
         assertThatThrownBy(() -> stage.cluster.deploy(BY_CURRENCY, 1)).hasMessageContaining("its key's currency");
 
@@ -132,7 +134,7 @@ class RowOwnerTest {
         // The fence keeps such a row out, so it is stored by nodes that run the old jar in the place of the new.
         var stage = new Stage(BY_TENANT, 2);
         stage.cluster.machines().forEach(Machine::kill);
-        stage.cluster.machines().forEach(machine -> machine.startWith(SILENT));
+        stage.cluster.machines().forEach(machine -> machine.startWith(PER_SHARD));
         stage.cluster.awaitReady();
         assertThat(inBothShards(stage, "here", "'stray'")).containsOnly("ok");
         stage.cluster.machines().forEach(Machine::kill);

@@ -67,7 +67,7 @@ class StoredDataTest {
     void aTableReturnsOnlyWithTheOrderOfItsKeysConstants() {
         String sizes = GOLD + """
                 enum Size { %s }
-                static final Table<Size, Integer> SIZES = Table.of("sizes", Size.class, Integer.class);
+                static final Table<Size, Integer> SIZES = Table.of("sizes", Size.class, Integer.class).perShard();
                 @Exposed public static void count(Update cx) { cx.put(SIZES, Size.M, 1); }
                 """;
         stage.cluster.deploy(shop(sizes.formatted("S, M")), 1);
@@ -86,7 +86,7 @@ class StoredDataTest {
         return TestJars.compile("""
                 @Application(name = "shop", services = Users.class) @Service(name = "users", shards = 2) class Users {
                     %s
-                    static final Table<Integer, User> USERS = Table.of("users", Integer.class, User.class);
+                    static final Table<Integer, User> USERS = Table.of("users", Integer.class, User.class).perShard();
                     @Exposed public static void put(Update cx, User user) { cx.put(USERS, user.id(), user); }
                     @Exposed public static void later(Update cx, User user) {
                         cx.sendAt(cx.now().plusSeconds(3600), Users::put, user);

@@ -1,21 +1,15 @@
 package dev.stillframe.core.across.reshard;
 
-import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.FailedMessages;
-import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.move.Steps;
-import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
-import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Leftovers;
-import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
@@ -23,13 +17,10 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Why a group cannot take part in a resharding. */
 final class Obstacles {
-    private static final int USES_SHOWN = 10;
 
     private Obstacles() {}
 
@@ -48,27 +39,12 @@ final class Obstacles {
     }
 
     /** Rows change shards, so code that knows a shard by its number would silently look in the wrong one. */
-    static void requireNoShardNumbers(Rows state, Catalog catalog, ServiceType service) throws Refusal {
-        Placement placement =
-                Objects.requireNonNull(catalog.placementOf(service.program().name()));
-        byte[] jar = Objects.requireNonNull(Jars.find(state, placement.release()));
-        List<String> uses = service.program().usesOfShardNumbers(jar, service);
-        if (!uses.isEmpty()) {
+    static void requireReshardable(ServiceType service) throws Refusal {
+        String reason = service.whyNotResharded();
+        if (reason != null) {
             throw new Refusal(
-                    Code.BAD_REQUEST,
-                    service.name() + " keeps its shards, since this code may depend on their numbers:\n"
-                            + uses.stream().limit(USES_SHOWN).collect(Collectors.joining("\n"))
-                            + "\nDeploy a version that finds shards by @ShardKey or askAll, or only move the shards");
+                    Code.BAD_REQUEST, service + " keeps its shards, since " + reason + ", or only move the shards");
         }
-    }
-
-    /** Whether it has a handler or a callback, or this group has exchanged messages with it. */
-    private static boolean hasMessages(Rows state, List<Shard> shards) {
-        Set<String> names = shards.stream().map(Shard::name).collect(Collectors.toSet());
-        return shards.getFirst().service().methods().stream()
-                        .anyMatch(method -> method.isLinked() && method.kind() != ServiceMethod.Kind.READ)
-                || Channel.all(state).stream()
-                        .anyMatch(channel -> names.contains(channel.from()) || names.contains(channel.to()));
     }
 
     /** What must hold when a group begins. */
@@ -108,13 +84,8 @@ final class Obstacles {
     /** Only a declaration says which new shard a row is for. */
     private static @Nullable String unownedRows(Rows state, List<Shard> shards) {
         List<TableType> tables = shards.getFirst().service().tables();
-        List<TableType> silent =
-                tables.stream().filter(table -> !table.saysWhoseItsRowsAre()).toList();
-        if (!silent.isEmpty()) {
-            return "nothing says whose the rows of "
-                    + silent.stream().map(TableType::toString).collect(Collectors.joining(", "))
-                    + " are. Deploy a version that ends each Table.of(...) with .shardedByKey(), with .shardedBy(\"field\") if the"
-                    + " shard key is a field of its key, or with .perShard() if each shard keeps it for itself";
+        if (tables.stream().anyMatch(TableType::isUndeclared)) {
+            return shards.getFirst().program().whyUndeclared();
         }
         return tables.stream()
                 .filter(table -> table.owner() == null
@@ -155,11 +126,6 @@ final class Obstacles {
 
     /** What must still hold when it is frozen. */
     static @Nullable String atLast(Rows state, List<Shard> shards, Plan plan, Topology topology) {
-        if (topology.version() < Version.THIRD
-                && ((plan.merges() && hasMessages(state, shards))
-                        || Timer.shards(state).stream().anyMatch(plan::covers))) {
-            return "0.2.0 cannot take its timers or queues along: first run `stillframe upgrade`";
-        }
         return FailedMessages.shards(state).stream().anyMatch(plan::covers)
                 ? "it has failed messages. Retry or drop them first"
                 : null;

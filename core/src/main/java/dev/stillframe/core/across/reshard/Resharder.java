@@ -103,7 +103,7 @@ public final class Resharder {
                     shards.stream().map(Shard::group).toList(),
                     node.topology().groupNumbers());
             requireSound(plan, catalog.homes());
-            Obstacles.requireNoShardNumbers(state, catalog, shards.getFirst().service());
+            Obstacles.requireReshardable(shards.getFirst().service());
             participant.first(state, catalog, plan).store(state);
         }
         return own != null && own.isDecided()

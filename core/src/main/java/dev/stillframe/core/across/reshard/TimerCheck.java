@@ -1,8 +1,6 @@
 package dev.stillframe.core.across.reshard;
 
 import dev.stillframe.core.across.message.Timer;
-import dev.stillframe.core.app.ServiceType;
-import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Shard;
@@ -10,7 +8,6 @@ import dev.stillframe.core.group.state.Rows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,26 +16,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class TimerCheck {
     private final Plan plan;
-    private final ServiceType service;
     private final List<String> shards;
-    private final byte[] jar;
     /** Whether a timer from before {@code stillframe upgrade}, which does not say, may have been set by code that kept its id. */
     private final boolean oldIdsMayBeKept;
     /** By shard, the newest id that has passed. */
     private final Map<String, Long> passed = new HashMap<>();
 
-    private @Nullable Boolean cancels;
-
     TimerCheck(Plan plan, List<Shard> shards, int group, Rows state) {
         this.plan = plan;
-        this.service = shards.getFirst().service();
+
         this.shards = shards.stream()
                 .filter(shard -> shard.group() == group)
                 .map(Shard::name)
                 .toList();
         Release running = shards.getFirst().placement().release();
-        this.jar = Objects.requireNonNull(Jars.find(state, running));
-        this.oldIdsMayBeKept = service.keepsTimerIds() || !PastReleases.isOnly(state, running);
+        boolean usesIds = shards.getFirst().program().apiCalls().usesTimerIds();
+        this.oldIdsMayBeKept = usesIds || !PastReleases.isOnly(state, running);
     }
 
     /** Null if there is none among the timers that have been set since the last state. */
@@ -80,15 +73,6 @@ final class TimerCheck {
 
     /** Whether a split may part it from the row that holds its id. */
     private boolean mayMissItsCancel(Timer timer) {
-        if (timer.loose() || (timer.old() && oldIdsMayBeKept)) {
-            return true;
-        }
-        if (timer.ownerHash().isPresent()) {
-            return false;
-        }
-        if (cancels == null) {
-            cancels = service.program().cancelsTimers(jar, service);
-        }
-        return cancels;
+        return timer.loose() || (timer.old() && oldIdsMayBeKept);
     }
 }

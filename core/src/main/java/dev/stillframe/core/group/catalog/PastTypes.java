@@ -41,16 +41,6 @@ public final class PastTypes {
         }
     }
 
-    /** Adds the shard keys of those of an older version's methods that no later one is known to have had. */
-    static void noteRemovedKeys(WritableRows state, Program running, ServiceType older) {
-        TypeHistory known = of(state, running.name(), older.name(), running);
-        TypeHistory stored = of(state, running.name(), older.name(), null, List.of());
-        older.methods().stream().filter(known::lacksShardKeyOf).forEach(stored::addShardKeyOf);
-        TypeHistory whole = find(state, older.name());
-        boolean isWhole = whole != null && whole.application().equals(running.name());
-        state.put(keyOf(older.name()), stored.write(new Encoder().bool(isWhole)).toBytes());
-    }
-
     /** A service that returns after a drop has no rows, so no shard key binds it. */
     public static void forgetShardKeys(WritableRows state, String service) {
         TypeHistory history = read(state, service, true);

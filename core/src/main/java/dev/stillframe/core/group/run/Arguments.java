@@ -6,6 +6,7 @@ import dev.stillframe.core.app.RowList;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.codec.KeptKey;
 import dev.stillframe.core.codec.UnknownNameException;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
@@ -16,6 +17,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,17 @@ public final class Arguments {
      * @param nearGroup where a read that may run on any shard would rather run
      */
     public static Invocation bind(Request request, Catalog catalog, Limits limits, int nearGroup) throws Refusal {
+        return bind(request, catalog, limits, nearGroup, ServiceMethod::keptKey);
+    }
+
+    /** The same for a call that may have run already. Its shard is the one that the constructors pick, whatever they do. */
+    public static Invocation bindPast(Request request, Catalog catalog, Limits limits, int nearGroup) throws Refusal {
+        return bind(request, catalog, limits, nearGroup, _ -> KeptKey.NONE);
+    }
+
+    private static Invocation bind(
+            Request request, Catalog catalog, Limits limits, int nearGroup, Function<ServiceMethod, KeptKey> keptKey)
+            throws Refusal {
         List<Shard> service = catalog.service(request.service());
         List<Shard> named = service != null ? service : List.of(catalog.shard(request.service()));
         ServiceMethod method = exposed(named.getFirst(), request);
@@ -62,18 +75,13 @@ public final class Arguments {
         }
         boolean asksForShards = asksForShards(method, request);
         Invocation call = convert(named.getFirst(), limits, Code.BAD_REQUEST, () -> {
-            Object argument = method.argument().fromJson(request.argument());
+            Object argument = method.argument().fromJson(request.argument(), keptKey.apply(method));
             if (asksForShards) {
                 return new Invocation(named.getFirst(), method, argument);
             }
+            int keyed = method.shardOf(argument, named.getFirst().count());
             return new Invocation(
-                    pick(
-                            named,
-                            method,
-                            method.shardOf(argument, named.getFirst().count()),
-                            nearGroup),
-                    method,
-                    argument);
+                    pick(named, method, keyed, nearGroup), method, argument, service == null && keyed < 0);
         });
         if (asksForShards) {
             throw namingShards(method, shardsOfRows(call, limits));

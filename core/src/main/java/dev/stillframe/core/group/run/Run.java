@@ -16,6 +16,7 @@ import dev.stillframe.core.runtime.call.Failure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,12 @@ public abstract class Run {
     protected abstract Pending<?> join(List<Pending<?>> calls);
 
     protected abstract List<? extends Row<?, ?>> scan(TableType table, Range range);
+
+    /** Whether its caller named this shard, as {@code askAll} does, and so expects only the rows that lie here. */
+    protected abstract boolean wasCalledByNumber();
+
+    /** Makes a failure the outcome of the whole request, whatever service code catches. The run must then halt. */
+    protected abstract void refuse(Failure failure);
 
     /** The calls that led here, for a message. */
     public abstract String path();
@@ -119,17 +126,18 @@ public abstract class Run {
 
     public final <K, V> List<Row<K, V>> scan(Table<K, V> table, @Nullable K from, @Nullable K to, int limit) {
         TableType type = Tables.own(shard, table);
-        return cast(scan(type, Tables.range(shard, type, from, to, limit, false)));
+        return cast(scanBetween(type, from, to, limit, false));
     }
 
     public final <K, V> List<Row<K, V>> scanBackward(Table<K, V> table, @Nullable K from, @Nullable K to, int limit) {
         TableType type = Tables.own(shard, table);
-        return cast(scan(type, Tables.range(shard, type, from, to, limit, true)));
+        return cast(scanBetween(type, from, to, limit, true));
     }
 
     public final <K, V> List<Row<K, V>> scanPrefix(Table<K, V> table, int limit, Object... components) {
         TableType type = Tables.own(shard, table);
-        return cast(scan(type, Tables.prefixed(shard, type, components, limit)));
+        List<?> rows = scan(type, Tables.prefixed(shard, type, components, limit));
+        return cast(mayBeElsewhere(type, rows) ? unless(RowPlaces.whyNotScanned(shard, type, components), rows) : rows);
     }
 
     public final void log(String line) {
@@ -140,6 +148,13 @@ public abstract class Run {
         if (logged.size() < MOST_LOG_LINES) {
             logged.add(Thrown.clip(line));
         }
+    }
+
+    /** What a {@code get} returns if it has found no row. */
+    protected final <V> Optional<V> noRow(TableType table, Object key) {
+        return wasCalledByNumber()
+                ? Optional.empty()
+                : unless(RowPlaces.whyNotSought(shard, table, key), Optional.empty());
     }
 
     /** Ends this run. The service's code returns at once, and never sees the value. */
@@ -190,6 +205,27 @@ public abstract class Run {
     @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals", "NullAway"})
     protected static <T> T cast(@Nullable Object value) {
         return (T) value;
+    }
+
+    private List<?> scanBetween(
+            TableType table, @Nullable Object from, @Nullable Object to, int limit, boolean backward) {
+        List<?> rows = scan(table, Tables.range(shard, table, from, to, limit, backward));
+        return from != null && to != null && mayBeElsewhere(table, rows)
+                ? unless(RowPlaces.whyNotScanned(shard, table, table.key().commonPrefix(from, to)), rows)
+                : rows;
+    }
+
+    /** A scan that has halted gives null. */
+    private boolean mayBeElsewhere(TableType table, @Nullable List<?> rows) {
+        return table.owner() != null && rows != null && rows.isEmpty() && !wasCalledByNumber();
+    }
+
+    private <T> T unless(@Nullable String misplaced, T nothing) {
+        if (misplaced == null) {
+            return nothing;
+        }
+        refuse(new Failure(Code.SERVICE_ERROR, path() + " looks in the wrong shard: " + misplaced));
+        return halt();
     }
 
     private ServiceType serviceOf(Class<?> type) {

@@ -69,6 +69,9 @@ final class Call implements Pending<Object>, Awaited {
     final ServiceMethod method;
     final @Nullable Object argument;
 
+    /** As {@link Invocation#byNumber}. */
+    final boolean byNumber;
+
     /** Has the {@link ServiceMethod#bit} of each method on its path, which spares most calls the search for a cycle. */
     final int methodsOnPath;
 
@@ -101,17 +104,24 @@ final class Call implements Pending<Object>, Awaited {
     private boolean finished;
     private @Nullable Notes notes;
 
-    Call(@Nullable Asker asker, @Nullable Call parent, Shard shard, ServiceMethod method, @Nullable Object argument) {
+    Call(
+            @Nullable Asker asker,
+            @Nullable Call parent,
+            Shard shard,
+            ServiceMethod method,
+            @Nullable Object argument,
+            boolean byNumber) {
         this.asker = asker;
         this.parent = parent;
         this.shard = shard;
         this.method = method;
         this.argument = argument;
+        this.byNumber = byNumber;
         this.methodsOnPath = method.bit() | (parent == null ? 0 : parent.methodsOnPath);
     }
 
     Invocation invocation() {
-        return new Invocation(shard, method, argument);
+        return new Invocation(shard, method, argument, byNumber);
     }
 
     boolean hasNotes() {

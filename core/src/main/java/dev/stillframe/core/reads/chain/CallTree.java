@@ -55,8 +55,8 @@ final class CallTree {
             @Nullable Object argument,
             boolean byNumber) {
         Call call = groups.runs(shard)
-                ? new Call(asker, caller, shard, method, argument)
-                : translate(asker, caller, new Invocation(shard, method, argument), byNumber);
+                ? new Call(asker, caller, shard, method, argument, byNumber)
+                : translate(asker, caller, new Invocation(shard, method, argument, byNumber));
         if (call == null) {
             return null;
         }
@@ -188,13 +188,12 @@ final class CallTree {
     }
 
     /** A call into a group that runs another release, as during an upgrade, or has given the shard away. Values cross as bytes. */
-    private @Nullable Call translate(
-            Call.@Nullable Asker asker, @Nullable Call caller, Invocation asked, boolean byNumber) {
-        Question question = Question.of(asked, host.limits, byNumber);
+    private @Nullable Call translate(Call.@Nullable Asker asker, @Nullable Call caller, Invocation asked) {
+        Question question = Question.of(asked, host.limits);
         try {
             Invocation placed = decode(
                     question::toString, () -> groups.place(asked, catalog -> question.bind(catalog, host.limits)));
-            Call call = new Call(asker, caller, placed.shard(), placed.method(), placed.argument());
+            Call call = new Call(asker, caller, placed.shard(), placed.method(), placed.argument(), placed.byNumber());
             call.editNotes().callersCodec = asked.method().result();
             return call;
         } catch (Refusal e) {

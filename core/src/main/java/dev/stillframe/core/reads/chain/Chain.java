@@ -205,7 +205,7 @@ public final class Chain {
         int depth = 1 + state.terms.trail().hops().size();
         try {
             Invocation placed = tree.decode(this::path, this::bindFirst);
-            root = tree.add(null, null, depth, placed.shard(), placed.method(), placed.argument(), false);
+            root = tree.add(null, null, depth, placed.shard(), placed.method(), placed.argument(), placed.byNumber());
         } catch (Refusal e) {
             state.refuse(e.failure());
         }

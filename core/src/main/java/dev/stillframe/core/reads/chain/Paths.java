@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.api.Caller;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import java.util.ArrayDeque;
@@ -108,7 +109,7 @@ final class Paths {
 
     private Question hopOf(Call call) {
         Question hop = call.method.recursive()
-                ? Question.of(call.invocation(), limits)
+                ? Question.of(new Invocation(call.shard, call.method, call.argument), limits)
                 : new Question(call.shard.name(), call.method.name(), new byte[0]);
         encodedBytes += hop.argument().length;
         return hop;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param byNumber whether the caller chose the shard itself, as {@code askAll} does, so that no other may answer for it
  */
 public record Question(String shard, String method, byte[] argument, int shards, boolean byNumber) {
-    /** Added to the number of shards as it is sent, from cluster version 3 on. */
+    /** Added to the number of shards as it is sent. */
     private static final int BY_NUMBER = 1 << 30;
 
     /** A step of a path, which is only compared. */
@@ -40,10 +40,6 @@ public record Question(String shard, String method, byte[] argument, int shards,
 
     /** This runs the accessors of the argument's records, and throws what they do. */
     static Question of(Invocation call, Limits limits) {
-        return of(call, limits, false);
-    }
-
-    static Question of(Invocation call, Limits limits, boolean byNumber) {
         byte[] argument = call.shard()
                 .program()
                 .metered(
@@ -54,7 +50,7 @@ public record Question(String shard, String method, byte[] argument, int shards,
                 call.method().name(),
                 argument,
                 call.shard().count(),
-                byNumber);
+                call.byNumber());
     }
 
     public void write(Encoder out) {
@@ -77,7 +73,7 @@ public record Question(String shard, String method, byte[] argument, int shards,
             Shard owner = callee.count() == shards
                     ? callee
                     : wasPickedByKey(read, value) ? callee.siblingFor(read, value) : null;
-            return owner == null ? null : new Invocation(owner, read, value);
+            return owner == null ? null : new Invocation(owner, read, value, byNumber);
         });
         if (bound == null) {
             throw new Refusal(Code.UNAVAILABLE, callee.service() + " is being resharded in this frame");

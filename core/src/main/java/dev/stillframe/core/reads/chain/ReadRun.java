@@ -235,7 +235,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
             return halt();
         }
         return row == Source.NO_ROW
-                ? Optional.empty()
+                ? noRow(type, key)
                 : cast(Optional.ofNullable(type.value().read(row)));
     }
 
@@ -344,6 +344,16 @@ final class ReadRun extends Run implements Read, Call.Asker {
     @Override
     public String path() {
         return tree.paths.describe(call);
+    }
+
+    @Override
+    protected boolean wasCalledByNumber() {
+        return call.byNumber;
+    }
+
+    @Override
+    protected void refuse(Failure failure) {
+        chain.refuse(failure);
     }
 
     /** As this run's release reads it, and out of any other run's reach. */

@@ -23,6 +23,7 @@ final class Repeats {
                         && areSame(known.argument, call.argument)
                         && known.method == call.method
                         && known.shard == call.shard
+                        && known.byNumber == call.byNumber
                 ? known
                 : null;
     }

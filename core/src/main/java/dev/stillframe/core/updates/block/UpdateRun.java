@@ -14,7 +14,6 @@ import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.message.TimerSorting;
 import dev.stillframe.core.app.Allowance;
 import dev.stillframe.core.app.ReadBack;
-import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limit;
@@ -32,6 +31,7 @@ import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.group.run.Callees;
+import dev.stillframe.core.group.run.RowPlaces;
 import dev.stillframe.core.group.run.Run;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Entry;
@@ -132,7 +132,7 @@ final class UpdateRun extends Run implements Update {
         if (!isWithinLimits()) {
             return halt();
         }
-        return cast(Optional.ofNullable(value == null ? null : kept.readRow(type, row, value)));
+        return value == null ? noRow(type, key) : cast(Optional.ofNullable(kept.readRow(type, row, value)));
     }
 
     @Override
@@ -147,12 +147,10 @@ final class UpdateRun extends Run implements Update {
     public <K, V> void put(Table<K, V> table, K key, V value) {
         TableType type = Tables.own(shard, table);
         byte[] row = keyOf(type, key);
-        String foreign = whyNotWritten(type, key);
-        if (foreign != null) {
-            throw new IllegalArgumentException(foreign);
-        }
-        if (isNeverFound(type, key)) {
-            refuseAsNeverFound("puts", type);
+        String misplaced = whyNotWritten(type, key);
+        if (misplaced != null) {
+            refuseToWrite(type, misplaced);
+            return;
         }
         Objects.requireNonNull(value, "a row's value is null: use delete");
         requireReadable(
@@ -166,32 +164,15 @@ final class UpdateRun extends Run implements Update {
     public <K, V> void delete(Table<K, V> table, K key) {
         TableType type = Tables.own(shard, table);
         byte[] row = keyOf(type, key);
-        String foreign = whyNotWritten(type, key);
+        String misplaced = whyNotWritten(type, key);
         // A row that is here can always be deleted, which is how one in the wrong shard is cleared away.
-        if (foreign != null && transaction.get(row) == null) {
-            throw new IllegalArgumentException(foreign);
-        }
-        // An update with no shard key may be one of those that do the same in every shard.
-        if (task.shardKeyHash().isPresent() && isNeverFound(type, key) && transaction.get(row) == null) {
-            refuseAsNeverFound("deletes", type);
+        if (misplaced != null && transaction.get(row) == null) {
+            refuseToWrite(type, misplaced);
+            return;
         }
         kept.noteDelete(type, row);
         transaction.delete(row);
         haltIfRefused();
-    }
-
-    private boolean isNeverFound(TableType table, Object key) {
-        return !replayed && table.isNeverFound(key, shard.index(), shard.count());
-    }
-
-    private void refuseAsNeverFound(String verb, TableType table) {
-        if (refusal == null) {
-            refusal = new Failure(
-                    Code.BAD_REQUEST,
-                    path() + " " + verb + " a row of " + table
-                            + " where it could never be found, since every method looks for it in the"
-                            + " shard of its key. Send each row to an update with that @ShardKey, or use the client's load");
-        }
     }
 
     private byte[] keyOf(TableType table, Object key) {
@@ -201,8 +182,27 @@ final class UpdateRun extends Run implements Update {
     }
 
     private @Nullable String whyNotWritten(TableType table, Object key) {
-        RowOwner owner = table.owner();
-        return owner == null ? null : owner.whyNotWritten(key, task.shardKeyHash(), shard.index(), shard.count());
+        return replayed ? null : RowPlaces.whyNotWritten(shard, table, key, task.shardKeyHash());
+    }
+
+    /** A message waits for the version that declares its table, and so keeps its order. */
+    private void refuseToWrite(TableType table, String reason) {
+        Code code = table.isUndeclared() && task.letter() != null ? Code.UNAVAILABLE : Code.SERVICE_ERROR;
+        refuse(new Failure(code, path() + " cannot write here: " + reason));
+        haltIfRefused();
+    }
+
+    /** A callback has no shard key, but nobody chose its shard either. */
+    @Override
+    protected boolean wasCalledByNumber() {
+        return task.shardKeyHash().isEmpty() && method.kind() != ServiceMethod.Kind.CALLBACK;
+    }
+
+    @Override
+    protected void refuse(Failure failure) {
+        if (refusal == null) {
+            refusal = failure;
+        }
     }
 
     @Override

@@ -7,7 +7,6 @@ import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Jars;
-import dev.stillframe.core.group.catalog.KeyRecovery;
 import dev.stillframe.core.group.catalog.LeftKeys;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Offers;
@@ -51,7 +50,6 @@ public final class DeployJob implements Job {
     private byte @Nullable [] jar;
     private final TurnWait turn;
     private final TypeRecovery recovery;
-    private final KeyRecovery keyRecovery;
     private boolean reviewed;
     private boolean broughtJar;
 
@@ -67,7 +65,7 @@ public final class DeployJob implements Job {
         Predicate<Release> isUnloadable =
                 past -> leading.catalogs().problemsOf(List.of(past)).findAny().isPresent();
         this.recovery = new TypeRecovery(leading.catalogs()::placement, isUnloadable);
-        this.keyRecovery = new KeyRecovery(leading.catalogs()::placement, isUnloadable);
+
         this.data = new DataCheck(leading, rereads, activating);
     }
 
@@ -115,13 +113,7 @@ public final class DeployJob implements Job {
             return false;
         }
         cut.whenDiscarded(recovery::restart);
-        boolean recovered = activating
-                || (recovery.advance(cut.writes(), release, cut::want)
-                        && keyRecovery.advance(
-                                cut.writes(),
-                                cut.run().catalog().placementOf(release.application()),
-                                release,
-                                cut::want));
+        boolean recovered = activating || recovery.advance(cut.writes(), release, cut::want);
         Placement placement = recovered ? leading.catalogs().placement(release) : null;
         long givingUpAt = ticket.deadlineAt() - (rereads.isReading(release) ? REPLY_MICROS : 0);
         if (givingUpAt <= leading.node().now() || Jars.find(cut.run().state(), release) == null) {
@@ -277,7 +269,6 @@ public final class DeployJob implements Job {
         if (deployed != null) {
             LeftKeys.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
             PastTypes.note(cut.writes(), deployed.program());
-            KeyRecovery.note(cut.writes(), deployed.release());
         }
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));

@@ -1,12 +1,10 @@
 package dev.stillframe.core.updates.deploy;
 
 import dev.stillframe.core.across.message.MergedQueues;
-import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Homes;
-import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.PastTypes;
@@ -16,12 +14,10 @@ import dev.stillframe.core.group.catalog.TypeRecovery;
 import dev.stillframe.core.group.state.Rows;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a release by what the running one does not show: who left a service behind, and how its rows were placed. */
 final class ReturningServiceCheck {
-    private static final int USES_SHOWN = 10;
 
     private final Rows state;
     private final Catalog catalog;
@@ -62,7 +58,7 @@ final class ReturningServiceCheck {
             checkShardKeys(service, kept && findsRows);
         }
         if (service.isSharded() && (kept || catalog.service(service.name()) != null)) {
-            checkPlacing(service);
+            checkReturningMethods(service);
         }
         checkShardNumbers(service);
         if (!kept && catalog.service(service.name()) == null) {
@@ -105,18 +101,12 @@ final class ReturningServiceCheck {
                         + " what is left"));
     }
 
-    /** Unless its table says whose it is, a row lies where the shard key of the version that put it has led. */
-    private void checkPlacing(ServiceType service) {
-        if (service.tables().stream().allMatch(table -> table.owner() != null)) {
-            return;
-        }
+    /** A retry must meet its receipt, and a call the rows of its namesakes, however many versions have lacked the method. */
+    private void checkReturningMethods(ServiceType service) {
         TypeHistory history = historyOf(service);
-        for (ServiceMethod method : service.methods()) {
-            String reason = history.misplacing(method);
-            if (reason != null) {
-                obstacles.add(method + ": " + reason);
-            }
-        }
+        service.methods().stream()
+                .filter(history::hadOtherShardKey)
+                .forEach(method -> obstacles.add(method + ": " + TypeHistory.OTHER_KEY));
     }
 
     private TypeHistory historyOf(ServiceType service) {
@@ -130,26 +120,11 @@ final class ReturningServiceCheck {
         if (count.shards() == service.shards()) {
             return;
         }
-        List<String> uses = usesOfShardNumbers(next, service.name());
-        // 0.2.0 took such code after a resharding, and it must be possible to go on from there.
-        boolean already = deployed != null
-                && (!rollback || deployed.release().equals(next.release()))
-                && !uses.isEmpty()
-                && !usesOfShardNumbers(deployed, service.name()).isEmpty();
-        if (!uses.isEmpty() && !already) {
+        String reason = service.whyNotResharded();
+        if (reason != null) {
             obstacles.add(service + ": has been resharded from " + service.shards() + " to " + count.shards()
-                    + " shards, and this code may depend on their numbers: "
-                    + String.join(", ", uses.subList(0, Math.min(uses.size(), USES_SHOWN)))
-                    + "; find shards by @ShardKey or askAll, or first reshard it back");
+                    + " shards, and " + reason + ", or first reshard it back");
         }
-    }
-
-    private List<String> usesOfShardNumbers(Placement release, String name) {
-        ServiceType service = release.program().service(name);
-        return service == null
-                ? List.of()
-                : release.program()
-                        .usesOfShardNumbers(Objects.requireNonNull(Jars.find(state, release.release())), service);
     }
 
     private static String orDrop(ServiceType service) {

@@ -6,7 +6,6 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Condemned;
-import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.LeftKeys;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PastReleases;
@@ -16,7 +15,6 @@ import dev.stillframe.core.updates.block.BlockRun;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -54,10 +52,9 @@ final class Review {
     }
 
     private void checkCode() {
-        if (deployed != null && PastReleases.includes(state, next.release())) {
-            obstacles.addAll(next.program().obstaclesToReturn(jarOf(next), deployed.program(), jarOf(deployed)));
-        } else if (deployed != null) {
-            obstacles.addAll(next.program().incompatibilities(deployed.program(), false));
+        if (deployed != null) {
+            boolean rollback = PastReleases.includes(state, next.release());
+            obstacles.addAll(next.program().incompatibilities(deployed.program(), rollback));
         }
         for (Placement other : catalog.placements()) {
             if (other != deployed) {
@@ -68,10 +65,6 @@ final class Review {
                                 + other.release().application() + " already has a service named " + name));
             }
         }
-    }
-
-    private byte[] jarOf(Placement code) {
-        return Objects.requireNonNull(Jars.find(state, code.release()));
     }
 
     /** One application is bounded by its initializers' budget, and several by this. An upgrade of about the same size always passes. */

@@ -79,7 +79,7 @@ public final class Rerouting {
                     || rivalsOn(catalog.shard(request.service()), request).isEmpty()) {
                 throw e;
             }
-            Parsed.within(
+            Parsed.pastShard(
                     mostBytes,
                     request.to(catalog.serviceNameOf(request.service())),
                     catalog,
@@ -151,8 +151,8 @@ public final class Rerouting {
         }
         var then = new Catalog(List.of(rival.code()), shard.placement().homes());
         try {
-            String picked = Parsed.within(mostBytes, byKey, then, node.limits(), node.group())
-                    .shard();
+            String picked = Parsed.pastShard(mostBytes, byKey, then, node.limits(), node.group())
+                    .name();
             return all.stream()
                     .filter(other -> other != shard && other.name().equals(picked))
                     .toList();

@@ -241,7 +241,9 @@ public final class Deployer {
             Program program = past.contains(hash)
                     ? catalogs.loadAccepted(jar, spread)
                     : node.host().load(jar, spread);
-            return new Checked(new Release(program.name(), hash, spread), "");
+            return program.undeclaredTables().isEmpty()
+                    ? new Checked(new Release(program.name(), hash, spread), "")
+                    : new Checked(null, program.name() + " cannot be deployed: " + program.whyUndeclared());
         } catch (InvalidApplication e) {
             return new Checked(null, String.valueOf(e.getMessage()));
         }

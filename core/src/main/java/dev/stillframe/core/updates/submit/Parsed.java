@@ -49,6 +49,19 @@ public record Parsed(String shard, int group, long code, byte[] argument) {
     /** The same, unless the argument takes more of the heap than that once it is decoded. */
     public static Parsed within(long mostBytes, Request request, Catalog catalog, Limits limits, int nearGroup)
             throws Refusal {
+        return within(mostBytes, request, () -> of(request, catalog, limits, nearGroup));
+    }
+
+    /** The shard in which a release that has been replaced would have run an update. */
+    public static Shard pastShard(long mostBytes, Request request, Catalog catalog, Limits limits, int nearGroup)
+            throws Refusal {
+        return within(
+                mostBytes,
+                request,
+                () -> Arguments.bindPast(request, catalog, limits, nearGroup).shard());
+    }
+
+    private static <T> T within(long mostBytes, Request request, DecodingRoom.Work<T> parse) throws Refusal {
         return DecodingRoom.within(
                 (_, allBytes) -> allBytes <= mostBytes
                         ? null
@@ -57,7 +70,7 @@ public record Parsed(String shard, int group, long code, byte[] argument) {
                                 "once decoded, the argument of "
                                         + subjectOf(request).path() + " takes more than the " + (mostBytes >> 20)
                                         + " MiB that a node's state leaves for large calls"),
-                () -> of(request, catalog, limits, nearGroup));
+                parse);
     }
 
     public static Subject subjectOf(Request request) {

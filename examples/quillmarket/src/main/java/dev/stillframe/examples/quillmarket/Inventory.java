@@ -8,7 +8,7 @@ import dev.stillframe.api.Table;
 import dev.stillframe.api.Update;
 
 /** Stock. A unit only moves between available and reserved, so their sum changes by restocking alone. */
-@Service(name = "inventory", shards = 5)
+@Service(name = "inventory", shards = 5, reshardable = true)
 public final class Inventory {
     static final Table<Integer, Stock> STOCK =
             Table.of("stock", Integer.class, Stock.class).shardedByKey();

@@ -8,7 +8,7 @@ import dev.stillframe.api.Table;
 import dev.stillframe.api.Update;
 
 /** Prices, and what they come to for a given buyer. All money is in cents. */
-@Service(name = "pricing", shards = 5)
+@Service(name = "pricing", shards = 5, reshardable = true)
 public final class Pricing {
     static final Table<Integer, Integer> PRICES =
             Table.of("prices", Integer.class, Integer.class).shardedByKey();

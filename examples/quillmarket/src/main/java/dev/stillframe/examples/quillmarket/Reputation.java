@@ -8,7 +8,7 @@ import dev.stillframe.api.Table;
 import dev.stillframe.api.Update;
 
 /** Ratings of products and of sellers. */
-@Service(name = "reputation", shards = 3)
+@Service(name = "reputation", shards = 3, reshardable = true)
 public final class Reputation {
     static final Table<Integer, Rating> PRODUCTS =
             Table.of("products", Integer.class, Rating.class).shardedByKey();

@@ -9,7 +9,7 @@ import dev.stillframe.api.Update;
 import java.util.List;
 
 /** Sellers' profiles, and the ids of their products. */
-@Service(name = "sellers", shards = 2)
+@Service(name = "sellers", shards = 2, reshardable = true)
 public final class Sellers {
     static final Table<Integer, Seller> SELLERS =
             Table.of("sellers", Integer.class, Seller.class).shardedByKey();
