@@ -4,10 +4,13 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a type's bytes mean, in a form that can be stored and outlives its classes: the names and kinds of all its parts. */
@@ -36,6 +39,16 @@ public final class TypeShape {
             Integer part = shape.nodes.get(index).parts().get(name);
             return part == null ? null : new Place(shape, part);
         }
+
+        /** Of a record. */
+        Map<Integer, Place> fieldsByTag() {
+            Map<Integer, Place> fields = new HashMap<>();
+            shape.nodes.get(index).parts().forEach((name, part) -> {
+                var field = new Place(shape, part);
+                fields.put(Component.tagOf(name, field.kind()), field);
+            });
+            return fields;
+        }
     }
 
     /** The first is the type itself. */
@@ -46,21 +59,26 @@ public final class TypeShape {
     }
 
     public static TypeShape of(Codec root) {
-        List<Codec> found = new ArrayList<>(List.of(root));
-        Map<Codec, Integer> places = new HashMap<>(Map.of(root, 0));
+        List<Codec> codecs = codecsIn(root);
+        Map<Codec, Integer> places = new HashMap<>();
+        codecs.forEach(codec -> places.put(codec, places.size()));
         List<Node> nodes = new ArrayList<>();
-        while (nodes.size() < found.size()) {
-            Codec codec = found.get(nodes.size());
+        for (Codec codec : codecs) {
             SortedMap<String, Integer> parts = new TreeMap<>();
-            partsOf(codec).forEach((name, part) -> {
-                if (places.putIfAbsent(part, found.size()) == null) {
-                    found.add(part);
-                }
-                parts.put(name, places.get(part));
-            });
+            partsOf(codec).forEach((name, part) -> parts.put(name, places.get(part)));
             nodes.add(new Node(codec.kind, parts));
         }
         return new TypeShape(nodes);
+    }
+
+    /** A type and all its parts, in the order of its shape's nodes. */
+    static List<Codec> codecsIn(Codec root) {
+        List<Codec> found = new ArrayList<>(List.of(root));
+        Set<Codec> seen = new HashSet<>(found);
+        for (int next = 0; next < found.size(); next++) {
+            partsOf(found.get(next)).values().stream().filter(seen::add).forEach(found::add);
+        }
+        return found;
     }
 
     public static TypeShape read(Decoder in) {
@@ -82,8 +100,38 @@ public final class TypeShape {
                                 (part, _) -> out.string(part.getKey()).varint(part.getValue())));
     }
 
+    /**
+     * Why another version would take these values for something else, as it would a number for a string. Null if it would not. The
+     * kinds of a record's fields are in their tags, so only the outermost can be mistaken.
+     */
+    public @Nullable String misreadBy(Codec reader) {
+        return root().kind().equals(reader.kind)
+                ? null
+                : reader.type.getSimpleName() + ": " + Comparison.retyping(root().kind(), reader.kind);
+    }
+
     Place root() {
         return new Place(this, 0);
+    }
+
+    /** Visits each of its records with the record that another version of the type has in its place. */
+    void pairRecords(Codec other, BiConsumer<Place, RecordCodec> visitor) {
+        pair(root(), other, new HashSet<>(), visitor);
+    }
+
+    private static void pair(Place place, Codec other, Set<List<Object>> seen, BiConsumer<Place, RecordCodec> visitor) {
+        if (!place.kind().equals(other.kind) || !seen.add(List.of(place.index(), other))) {
+            return;
+        }
+        if (other instanceof RecordCodec record) {
+            visitor.accept(place, record);
+        }
+        partsOf(other).forEach((name, part) -> {
+            Place inside = place.part(name);
+            if (inside != null) {
+                pair(inside, part, seen, visitor);
+            }
+        });
     }
 
     private static SortedMap<String, Codec> partsOf(Codec codec) {

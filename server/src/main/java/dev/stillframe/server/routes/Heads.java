@@ -38,10 +38,14 @@ final class Heads {
     }
 
     static @Nullable String text(HttpRequest head, String name) {
+        List<String> values = texts(head, name);
+        return values.isEmpty() ? null : values.getLast();
+    }
+
+    /** Of a parameter that may be repeated. */
+    static List<String> texts(HttpRequest head, String name) {
         try {
-            List<String> values =
-                    new QueryStringDecoder(head.uri()).parameters().get(name);
-            return values == null ? null : values.getLast();
+            return new QueryStringDecoder(head.uri()).parameters().getOrDefault(name, List.of());
         } catch (IllegalArgumentException _) {
             throw new Refusal(Code.BAD_REQUEST, "the query has a malformed percent escape");
         }

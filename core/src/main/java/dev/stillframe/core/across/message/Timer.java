@@ -154,6 +154,10 @@ public record Timer(
                 .map(place -> at(state, shard, place));
     }
 
+    public Timer with(Letter other) {
+        return new Timer(channel, id, dueMicros, toGroup, other, ownerHash, old, loose);
+    }
+
     public Timer on(Channel other) {
         return new Timer(other, id, dueMicros, toGroup, letter, ownerHash, old, loose);
     }
@@ -208,7 +212,7 @@ public record Timer(
                 .toList();
     }
 
-    private static Timer read(Entry row) {
+    public static Timer read(Entry row) {
         Decoder key = new Decoder(row.key());
         Decoder in = new Decoder(row.value());
         key.skip(StateKeys.Space.TIMERS.key().size());

@@ -60,6 +60,11 @@ public final class Offers {
         store(state, activated, List.of());
     }
 
+    /** Whether other groups may run a release that this one has yet to activate. */
+    public static boolean areOpen(Rows state, String application) {
+        return state.get(keyOf(application)) != null;
+    }
+
     static List<Offer> of(Rows state, String application) {
         byte[] row = state.get(keyOf(application));
         return new ArrayList<>(row == null ? List.of() : new Decoder(row).list(Offers::read));

@@ -44,7 +44,8 @@ public final class StateKeys {
         MERGED_QUEUES,
         SKEW,
         RESERVATION,
-        SETBACK;
+        SETBACK,
+        SWEEP;
 
         /** The start of a key in this space. */
         public Encoder key() {

@@ -1,0 +1,39 @@
+package dev.stillframe.core.app;
+
+import dev.stillframe.core.codec.Codec;
+import java.util.stream.Stream;
+
+/**
+ * The type of a table's values, or of one part of a method's messages.
+ *
+ * @param slot names that table or part within its service, in every version
+ */
+public record StoredType(String service, String slot, Codec codec) {
+    public static StoredType of(TableType table) {
+        return new StoredType(table.service().name(), table.identity(), table.value());
+    }
+
+    /** A handler's argument, or a callback's context. Unlike a table's, its slot has no colon. */
+    public static StoredType argumentOf(ServiceMethod method) {
+        String part = method.kind() == ServiceMethod.Kind.CALLBACK ? " context" : " argument";
+        return new StoredType(method.service().name(), method.name() + part, method.argument());
+    }
+
+    public static StoredType outcomeOf(ServiceMethod callback) {
+        return new StoredType(callback.service().name(), callback.name() + " outcome", callback.reply());
+    }
+
+    public static Stream<StoredType> allOf(Program program) {
+        return program.services().stream().flatMap(StoredType::allOf);
+    }
+
+    public static Stream<StoredType> allOf(ServiceType service) {
+        return Stream.concat(
+                service.tables().stream().map(StoredType::of),
+                service.methods().stream().flatMap(method -> switch (method.kind()) {
+                    case READ -> Stream.empty();
+                    case UPDATE -> Stream.of(argumentOf(method));
+                    case CALLBACK -> Stream.of(argumentOf(method), outcomeOf(method));
+                }));
+    }
+}
