@@ -13,7 +13,8 @@ export type Code =
   | "conflict"
   | "rejected"
   | "service_error"
-  | "outcome_unknown";
+  | "outcome_unknown"
+  | "stopped";
 
 /** A call that has no result, after any retries. */
 export class CallError extends Error {

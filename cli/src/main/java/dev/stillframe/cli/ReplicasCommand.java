@@ -7,7 +7,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "replicas",
         description = "Changes the size of every group, while the cluster runs.",
-        footer = {GrowthOptions.AGAIN + " To undo it, give the old size.", NewcomerOptions.NEEDS})
+        footer = {
+            "Groups grow to at most twice the smallest size that they have had, and groups of one not at all. The"
+                    + " refusal gives the steps to a larger cluster.",
+            GrowthOptions.AGAIN + " To undo it, give the old size.",
+            NewcomerOptions.NEEDS
+        })
 final class ReplicasCommand implements Runnable {
     @Parameters(paramLabel = "N", description = "Replicas in each group, such as 3, 5 or 7.")
     int replicas;

@@ -97,6 +97,10 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
                         + ". If no deployment is under way, deploy it again.");
             }
         }
+        if (nodes.stream().anyMatch(NodeStatus::leadsStopped)) {
+            lines.add("`stillframe backup --final` has stopped this cluster. If it has not finished, run it again. Then"
+                    + " go on with `stillframe restore`.");
+        }
         if (nodes.stream().anyMatch(node -> node.epoch() > topology.epoch())) {
             lines.add("This cluster.toml is out of date: the cluster has changed since. Get the latest copy.");
         } else if (!config.changes().unfinished().isEmpty()) {
@@ -166,6 +170,9 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
         }
         if (replicas.stream().anyMatch(NodeStatus::leadsApart)) {
             return "STUCK: it has yet to rejoin the other groups; " + counts;
+        }
+        if (replicas.stream().anyMatch(NodeStatus::leadsStopped)) {
+            return "STOPPED for good, and answers only reads: " + counts;
         }
         if (replicas.stream().anyMatch(NodeStatus::hasTroubledMessages)) {
             return "degraded: messages wait or have failed; " + counts;

@@ -22,6 +22,8 @@ public enum Code {
     SERVICE_ERROR,
     /** The update may have happened, or may yet. Repeat it under {@link CallException#idempotencyKey} to find out. */
     OUTCOME_UNKNOWN,
+    /** The cluster has stopped for good. Send the update to the one that is restored from its final backup. */
+    STOPPED,
     /** A code from a cluster that is newer than this client. */
     OTHER;
 

@@ -216,7 +216,8 @@ public final class AdminClient implements AutoCloseable {
 
     /** Whether a node refused in a way that trying again will not change. */
     static boolean isLasting(ClusterException e) {
-        return Stream.of("bad_request", "not_found", "unauthorized").anyMatch(ClusterException.reason(e)::startsWith);
+        return Stream.of("bad_request", "not_found", "unauthorized", "stopped")
+                .anyMatch(ClusterException.reason(e)::startsWith);
     }
 
     /** False if it is worth another try. */

@@ -1,6 +1,7 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.across.backup.ChannelAudit;
+import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.across.backup.Restoration;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
@@ -34,7 +35,7 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
 
     public static Backup open(Path path) {
         Path file = path.resolve(MANIFEST);
-        if (!Files.exists(file)) {
+        if (!isFinished(path)) {
             throw new ClusterException(path + " is not a finished backup: it has no " + MANIFEST);
         }
         try {
@@ -80,6 +81,10 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
                 group -> digests.has(Topology.groupName(group)));
     }
 
+    static boolean isFinished(Path path) {
+        return Files.exists(path.resolve(MANIFEST));
+    }
+
     static Path fileOf(Path folder, int group) {
         return folder.resolve(Topology.groupName(group) + ".checkpoint");
     }
@@ -101,6 +106,10 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         for (int group : topology.groupNumbers()) {
             AppliedBlock block = read(group);
             requireEveryHome(block);
+            if (FinalBackup.isIn(path) && !FinalStop.isIn(block.state())) {
+                throw new ClusterException(Topology.groupName(group) + " had not stopped at the frame of " + path
+                        + ", so it is no final backup. Run `stillframe backup --final` again");
+            }
             audit.add(block.state());
             headers.accept(block.header());
         }
@@ -126,6 +135,7 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         if (plan.topology().groupCount() != topology.groupCount()) {
             throw new ClusterException("the backup has " + topology.groupCount() + " groups, and so must its cluster");
         }
+        FinalBackup.requireOtherPorts(path, plan);
         List<Header> headers = new ArrayList<>();
         check(headers::add);
         var restoration = new Restoration(frame, headers, new SecureRandom());

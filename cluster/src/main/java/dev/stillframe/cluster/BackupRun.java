@@ -23,7 +23,7 @@ public final class BackupRun {
     private final AdminClient admin;
     private final Path path;
 
-    private BackupRun(ClusterConfig config, AdminClient admin, Path path) {
+    BackupRun(ClusterConfig config, AdminClient admin, Path path) {
         this.config = config;
         this.admin = admin;
         this.path = path;
@@ -32,19 +32,31 @@ public final class BackupRun {
     /** The backup holds every update that was acknowledged before this call. The folder must be new or empty, and is a backup once {@link Backup#finish} has returned. */
     public static Backup take(ClusterFolder cluster, Path path) {
         try (var admin = new AdminClient(cluster.requireUpgraded())) {
-            return new BackupRun(cluster.config(), admin, path).take();
+            var run = new BackupRun(cluster.config(), admin, path);
+            List<NodeStatus> nodes = run.requireEveryGroup();
+            NewCluster.requireEmpty(DataFolder.createDurably(path));
+            return run.copy(nodes);
         } catch (IOException e) {
             throw ClusterException.of("cannot write a backup to " + path, e);
         }
     }
 
-    private Backup take() throws IOException {
+    /** Returns every node's status. */
+    List<NodeStatus> requireEveryGroup() {
         List<NodeStatus> nodes = admin.status();
         nodes.forEach(this::requireNoUnknownGroup);
-        List<Member> sources = config.topology().groupNumbers().stream()
+        sources(nodes);
+        return nodes;
+    }
+
+    private List<Member> sources(List<NodeStatus> nodes) {
+        return config.topology().groupNumbers().stream()
                 .map(group -> source(group, nodes))
                 .toList();
-        NewCluster.requireEmpty(DataFolder.createDurably(path));
+    }
+
+    Backup copy(List<NodeStatus> nodes) {
+        List<Member> sources = sources(nodes);
         // The sources are asked again, because waiting for a silent node has made the first answers old.
         long frame = Stream.concat(nodes.stream(), admin.status(sources).stream())
                         .mapToLong(NodeStatus::clockMicros)

@@ -95,7 +95,19 @@ final class ClusterFileText {
             old = written;
             old.keySet().removeAll(List.of("limits", "client_keys"));
         }
-        return TomlEdit.apply(text, old, head(changed) + nodes(changed));
+        // A `replace` may have ended a key since the caller read the file.
+        Signers signers =
+                changed.changes().signers().keepingEnds(found.changes().signers());
+        return TomlEdit.apply(text, old, head(changed.with(changed.changes().with(signers))) + nodes(changed));
+    }
+
+    /** Changes the signers as they are in the file now, whatever another command has written meanwhile. */
+    static void editSigners(ClusterFolder folder, UnaryOperator<Signers> change) {
+        edit(folder, text -> {
+            ClusterConfig found = parse(text);
+            Changes notes = found.changes();
+            return rewritten(text, found, found.with(notes.with(change.apply(notes.signers()))));
+        });
     }
 
     /** Changes the client keys as they are in the file now. */

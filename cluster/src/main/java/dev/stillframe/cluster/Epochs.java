@@ -142,6 +142,9 @@ final class Epochs implements AutoCloseable {
         moving.stream().filter(next::hasNode).forEach(node -> signingKeys.put(node, Keys.newKey()));
         // An undoing keeps the starting point of what it undoes.
         Changes noted = notes.from() == null ? notes.from(before) : notes;
+        List<byte[]> newKeys =
+                signingKeys.values().stream().map(Keys::publicKeyOf).toList();
+        noted = noted.with(FormerSigners.begun(config(), next, newKeys, admin, watch));
         ClusterConfig changed = config().with(where.seat(config(), next, signingKeys))
                 .with(noted.moving(
                         Stream.concat(moving.stream(), stillJoining.stream().map(Member::node))
@@ -288,6 +291,13 @@ final class Epochs implements AutoCloseable {
                 .filter(node -> topology().hasNode(node) == joining)
                 .map(config()::member)
                 .toList();
+    }
+
+    /** The file's notes once its change is in effect, with an end for the voters and keys that have left. */
+    Changes finished() {
+        return config().changes()
+                .with(FormerSigners.ended(config(), admin, watch))
+                .finished();
     }
 
     void finish(Changes notes) {

@@ -1,71 +1,117 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
-/** Notes from which stamp on a key that has left, or a group's former size, no longer counts toward a proof. */
+/** Reads from the nodes' clocks the frames at which the {@link Signers} of a change begin and end. */
 final class FormerSigners {
     private FormerSigners() {}
 
     /**
-     * Notes the frames for which only the present majority will ever be enough. A read that is still under way may be proven
-     * by the smaller one, so they end before the oldest frame that it could have.
+     * Returns once no read can still have a frame from before this call. So a smaller majority that begins afterwards
+     * counts for no frame that the cluster had when the command began.
      */
-    static Changes beforeShrinking(Changes notes, ClusterConfig config, AdminClient admin) {
-        long after = notes.formerSizes().stream()
-                .filter(size -> size.majority() < config.topology().majority())
-                .mapToLong(Changes.FormerSize::untilStamp)
-                .reduce(0, Math::max);
-        long until = clocks(config, admin).min().orElse(0)
-                - config.limits().micros(Limit.STALENESS_MS)
-                - config.limits().micros(Limit.MAX_DEADLINE_MS)
-                - NodeStatus.FRAME_MARGIN_MICROS;
-        return after < until
-                ? notes.with(new Changes.FormerSize(config.topology().voting(), after, until))
-                : notes;
+    static void awaitReadsUnderWay(ClusterConfig config, AdminClient admin, Watch watch) {
+        long begun = awaitClocks(config, admin, watch).getMax();
+        long waitMicros = begun - oldestFrame(config, awaitClocks(config, admin, watch));
+        watch.progress()
+                .accept("waiting " + Math.ceilDiv(waitMicros, 1_000_000) + " s for the reads that are under way");
+        sleep(waitMicros);
     }
 
-    /**
-     * For a command whose change is in effect. It returns once the stamp has passed. If no node can tell the time, the
-     * ends are left to the next command.
-     */
-    static Changes ended(ClusterConfig config, AdminClient admin) {
-        Changes notes = config.changes();
-        List<String> keys = config.everyMember().stream()
+    /** For a change that is about to be proposed. If it changes the votes, every group has settled under the present ones. */
+    static Signers begun(ClusterConfig config, Topology next, List<byte[]> newKeys, AdminClient admin, Watch watch) {
+        Signers signers = config.changes().signers();
+        boolean changesVotes = next.voting() != config.topology().voting();
+        if (!changesVotes && newKeys.isEmpty()) {
+            return signers;
+        }
+        LongSummaryStatistics clocks = awaitClocks(config, admin, watch);
+        long from = oldestFrame(config, clocks);
+        return (changesVotes ? signers.withVotersEnded(clocks.getMax() + NodeStatus.FRAME_MARGIN_MICROS) : signers)
+                .withVoters(config.topology(), next, from)
+                .withKeysBegun(newKeys, from);
+    }
+
+    /** For a command whose change is in effect. It returns once the end has passed. */
+    static Signers ended(ClusterConfig config, AdminClient admin, Watch watch) {
+        Signers signers = config.changes().signers();
+        List<byte[]> keys = config.everyMember().stream()
                 .flatMap(member -> (config.topology().hasNode(member.node())
                                 ? member.retiredKeys()
                                 : member.publicKeys())
                         .stream())
-                .map(HexFormat.of()::formatHex)
-                .filter(key -> !notes.keyEnds().containsKey(key))
+                .filter(key -> !signers.hasEnd(key))
                 .toList();
-        boolean openSize = notes.formerSizes().stream().anyMatch(size -> size.untilStamp() == Long.MAX_VALUE);
-        if (keys.isEmpty() && !openSize) {
-            return notes;
+        if (keys.isEmpty() && !signers.hasOpenVoters()) {
+            return signers;
         }
-        OptionalLong clock = clocks(config, admin).max();
-        if (clock.isEmpty()) {
-            return notes;
-        }
-        long end = clock.getAsLong() + NodeStatus.FRAME_MARGIN_MICROS;
-        var ends = new HashMap<>(notes.keyEnds());
-        keys.forEach(key -> ends.put(key, end));
-        try {
-            Thread.sleep(Duration.ofNanos(NodeStatus.FRAME_MARGIN_MICROS * 1000));
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
-        return notes.endedBy(end).withKeyEnds(ends);
+        long end = passedEnd(awaitClocks(config, admin, watch).getMax());
+        return signers.withVotersEnded(end).withKeysEnded(keys, end);
     }
 
-    private static LongStream clocks(ClusterConfig config, AdminClient admin) {
-        return admin.survey(config.members()).stream()
-                .filter(node -> node.isReady() || node.isLeader())
-                .mapToLong(NodeStatus::clockMicros);
+    /** The first frame for the key of a node that takes another's place. It is 0 if no node is sure of the time. */
+    static long successorsStart(ClusterConfig config, List<NodeStatus> nodes) {
+        LongSummaryStatistics clocks = sureClocks(nodes).summaryStatistics();
+        return clocks.getCount() == 0 ? 0 : oldestFrame(config, clocks);
+    }
+
+    /**
+     * The last frame for the key of a node that has been fenced, once that has passed. It cannot wait for a node to be ready,
+     * since the group may need the successor for that. It is empty if no node answers.
+     */
+    static OptionalLong predecessorsEnd(List<NodeStatus> nodes) {
+        OptionalLong clock = sureClocks(nodes).max();
+        if (clock.isEmpty()) {
+            // One that has just started may have yet to hear the cluster's clock.
+            long wallMicros = System.currentTimeMillis() * 1000;
+            clock = nodes.stream()
+                    .filter(node -> !node.isDown())
+                    .mapToLong(node -> Math.max(node.clockMicros(), wallMicros))
+                    .max();
+        }
+        return clock.isEmpty() ? clock : OptionalLong.of(passedEnd(clock.getAsLong()));
+    }
+
+    private static long passedEnd(long clock) {
+        sleep(NodeStatus.FRAME_MARGIN_MICROS);
+        return clock + NodeStatus.FRAME_MARGIN_MICROS;
+    }
+
+    /** Of the reads that may be under way. */
+    private static long oldestFrame(ClusterConfig config, LongSummaryStatistics clocks) {
+        return Math.max(
+                0,
+                clocks.getMin()
+                        - config.limits().micros(Limit.STALENESS_MS)
+                        - config.limits().micros(Limit.MAX_DEADLINE_MS)
+                        - NodeStatus.FRAME_MARGIN_MICROS);
+    }
+
+    private static LongSummaryStatistics awaitClocks(ClusterConfig config, AdminClient admin, Watch watch) {
+        var clocks = new LongSummaryStatistics();
+        watch.await("the time", () -> {
+            sureClocks(admin.survey(config.members())).forEach(clocks);
+            return clocks.getCount() > 0 ? List.of() : List.of("no node is ready");
+        });
+        return clocks;
+    }
+
+    private static LongStream sureClocks(List<NodeStatus> nodes) {
+        return nodes.stream().filter(node -> node.isReady() || node.isLeader()).mapToLong(NodeStatus::clockMicros);
+    }
+
+    private static void sleep(long micros) {
+        try {
+            Thread.sleep(Duration.ofNanos(micros * 1000));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ClusterException("interrupted. Run this command again", e);
+        }
     }
 }

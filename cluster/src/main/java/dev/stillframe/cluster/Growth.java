@@ -176,8 +176,12 @@ public final class Growth implements AutoCloseable {
         String command = RESIZE + wanted;
         epochs.requireCurrent(command);
         requireFinished(config().changes().unfinished().startsWith(RESIZE), command);
+        GrowthLimit.require(config(), wanted);
         awaitNextVoters();
         resume(command);
+        if (wanted / 2 + 1 < topology().majority()) {
+            FormerSigners.awaitReadsUnderWay(config(), epochs.admin(), watch);
+        }
         while (!NextEpoch.hasSize(topology(), wanted)) {
             Topology next = NextEpoch.resize(topology(), wanted);
             Changes notes = config().changes().doing(command).from(topology());
@@ -185,18 +189,13 @@ public final class Growth implements AutoCloseable {
                 epochs.awaitAll("the replicas that will vote to be ready", voters(next), NodeStatus::isReady);
                 watch.progress().accept(next.voting() + " replicas of each group vote from now on");
             }
-            if (next.majority() > topology().majority()) {
-                notes = notes.with(new Changes.FormerSize(topology().voting(), Long.MAX_VALUE));
-            } else if (next.majority() < topology().majority()) {
-                notes = FormerSigners.beforeShrinking(notes, config(), epochs.admin());
-            }
             epochs.awaitSettled(topology().groupNumbers());
             epochs.begin(next, where, notes);
             awaitNextVoters();
             epochs.carryOut();
         }
         epochs.awaitSettled(topology().groupNumbers());
-        epochs.finish(FormerSigners.ended(config(), epochs.admin()).finished());
+        epochs.finish(epochs.finished());
     }
 
     /** If the file's epoch changes the votes, and no node runs under it yet, it is held back while that could stop a group. */
@@ -231,7 +230,7 @@ public final class Growth implements AutoCloseable {
             carryOut(command);
         }
         List<Member> joined = epochs.moving(true);
-        Changes notes = FormerSigners.ended(config(), epochs.admin()).finished();
+        Changes notes = epochs.finished();
         if (isRemoval(command) && !joined.isEmpty()) {
             notes = notes.doing(topology().isVoter(joined.getFirst().node()) ? ADD_GROUPS : ADD_READERS)
                     .moving(joined.stream().map(Member::node).toList());

@@ -104,6 +104,11 @@ public record NodeStatus(Member member, JsonNode json) {
         return json.path("gauges").path("apart").asLong() > 0;
     }
 
+    /** Whether it leads a group that a final backup has stopped for good. */
+    public boolean leadsStopped() {
+        return json.path("gauges").path("stopped").asLong() > 0;
+    }
+
     /** Whether it leads a group whose disks have stopped taking its blocks. */
     public boolean cannotCommit() {
         return json.path("gauges").path("cannot_commit").asLong() > 0;

@@ -20,7 +20,9 @@ record ProposedEpoch(long epoch, String text) {
         try {
             Fields fields = ClusterFile.fields(text);
             Roster roster = RosterText.read(fields, config.tls());
-            return config.with(config.roster().merge(roster)).with(Changes.read(fields, roster));
+            Changes notes = Changes.read(fields, roster);
+            return config.with(config.roster().merge(roster))
+                    .with(notes.with(notes.signers().keeping(config.changes().signers())));
         } catch (IOException e) {
             throw ClusterException.of("cannot read the change that the cluster agreed on", e);
         }

@@ -52,8 +52,14 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
             byte[] signingKey = Keys.newKey();
             var members = new ArrayList<>(cluster.config().everyMember());
             members.set(old.node(), successorOf(old, address, signingKey));
-            ClusterFolder changed =
-                    ClusterFileText.rewrite(cluster, cluster.config().with(new Roster(topology, members)));
+            Changes notes = cluster.config().changes();
+            Signers begun = notes.signers()
+                    .withKeysBegun(
+                            List.of(Keys.publicKeyOf(signingKey)),
+                            FormerSigners.successorsStart(cluster.config(), nodes));
+            ClusterFolder changed = ClusterFileText.rewrite(
+                    cluster,
+                    cluster.config().with(new Roster(topology, members)).with(notes.with(begun)));
             Roster roster = changed.config().roster().under(running);
             List<Member> deciding = voter
                     ? fenced.stream()
@@ -74,22 +80,12 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
                             roster)
                     .values());
 
+            FormerSigners.predecessorsEnd(admin.survey(changed.config().members()))
+                    .ifPresent(end -> ClusterFileText.editSigners(
+                            changed, signers -> signers.withKeysEnded(old.publicKeys(), end)));
             NodeFolder folder = changed.node(old.node());
             issuer.issue(folder, signingKey);
-            // An unfinished command may yet be undone, or go on with a former size, and notes the ends itself.
-            if (changed.config().changes().unfinished().isEmpty()) {
-                endOldKey(changed, admin);
-            }
             return new Done(folder, reasons);
-        }
-    }
-
-    /** It reads the file again, since another command may have begun during the wait. */
-    private static void endOldKey(ClusterFolder changed, AdminClient admin) {
-        Changes ended = FormerSigners.ended(changed.config(), admin);
-        ClusterFolder now = ClusterFolder.open(changed.path());
-        if (now.config().changes().equals(changed.config().changes())) {
-            ClusterFileText.rewrite(now, now.config().with(ended));
         }
     }
 

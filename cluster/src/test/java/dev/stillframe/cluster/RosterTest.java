@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,7 +60,15 @@ class RosterTest {
                 .with(new Changes(
                         "group remove g1",
                         List.of(3, 4, 5),
-                        List.of(new Changes.FormerSize(1, 99), new Changes.FormerSize(5, 99, 200))));
+                        new Signers(
+                                List.of(new Signers.Voters(0, 5, 0, 310), new Signers.Voters(2, 3, 300, Signers.OPEN)),
+                                Map.of("ab", 300L),
+                                Map.of("cd", 320L),
+                                250,
+                                List.of(
+                                        new Signers.FormerSize(1, Signers.OPEN, 99),
+                                        new Signers.FormerSize(5, 99, 200))),
+                        null));
 
         ClusterFolder last = ClusterFileText.rewrite(ClusterFileText.rewrite(folder, grown), shrunk);
 

@@ -2,10 +2,10 @@ package dev.stillframe.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.cluster.Changes;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.Member;
+import dev.stillframe.cluster.Signers;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
@@ -25,11 +25,12 @@ class FormerSignersTest {
                 return !growing.isAlive();
             });
             assertThat(growing.exitValue()).isZero();
-            assertThat(notes(folder).formerSizes().getFirst().untilStamp()).isBetween(before, frame(cluster));
+            assertThat(notes(folder).voters().getFirst().untilFrame()).isBetween(before, frame(cluster));
 
             String removed = key(folder, 3);
             before = frame(cluster);
             Cli.run("replicas", 3, "--cluster", folder).output();
+            assertThat(notes(folder).voters().getLast().fromFrame()).isBetween(before, frame(cluster));
             assertThat(notes(folder).keyEnds().get(removed)).isBetween(before, frame(cluster));
 
             String replaced = key(folder, 1);
@@ -39,6 +40,7 @@ class FormerSignersTest {
                     .output();
             assertThat(notes(folder).keyEnds().get(replaced)).isBetween(before, frame(cluster));
             assertThat(notes(folder).keyEnds()).containsOnlyKeys(removed, replaced);
+            assertThat(notes(folder).keyStarts()).containsOnlyKeys(removed, key(folder, 1));
         }
     }
 
@@ -49,8 +51,8 @@ class FormerSignersTest {
                 .asLong();
     }
 
-    private static Changes notes(Path folder) {
-        return ClusterFolder.open(folder).config().changes();
+    private static Signers notes(Path folder) {
+        return ClusterFolder.open(folder).config().changes().signers();
     }
 
     private static String key(Path folder, int node) {

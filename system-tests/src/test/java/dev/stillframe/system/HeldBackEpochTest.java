@@ -4,6 +4,7 @@ import static dev.stillframe.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.Growth;
@@ -23,17 +24,18 @@ class HeldBackEpochTest {
 
     @Test
     void aSoleReplicasOldDiskWaitsForThePeersThatItsFileNames() throws IOException {
-        var plan = TestCluster.plan(1, 1).withFirstPort(FreePorts.find(6));
-        try (var nodes = LocalCluster.start(plan.create(dir.resolve("cluster")), TestCluster.OPTIONS)) {
-            Path data = nodes.folder().node(0).data();
-            nodes.kill(0);
-            Starts.copyOver(data, dir.resolve("snapshot"));
-            nodes.start(0);
-            runUntilItWaitsForNewNodes(nodes, "replicas", "3");
-
-            nodes.kill(0);
-            Files.move(data, dir.resolve("lost"));
-            Files.move(dir.resolve("snapshot"), data);
+        ClusterFolder growing = TestCluster.plan(1, 3).create(dir.resolve("cluster"));
+        ClusterFolder alone = GrownCluster.firstHostAlone(growing, dir.resolve("alone"));
+        Files.move(growing.node(0).data(), dir.resolve("lost"));
+        Files.move(alone.node(0).data(), growing.node(0).data());
+        Starts.edit(
+                growing.path().resolve(ClusterFile.NAME),
+                text -> text.replace("voting = 3", "voting = 1").replace("epoch = 0", """
+                        epoch = 1
+                        unfinished = "replicas 3"
+                        unfinished_from = {epoch = 0, replicas = 1, voting = 1, seats = ["PLAIN"]}\
+                        """));
+        try (var nodes = new LocalCluster(ClusterFolder.open(growing.path()), TestCluster.OPTIONS)) {
             nodes.start(0);
             eventually("it answers", () -> !nodes.admin().status(0).isDown());
 

@@ -6,14 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
-import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.cluster.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,17 +50,10 @@ class OldFoldersTest {
 
     @Test
     void theFirstHostsOldDiskDoesNotServeAloneAfterItsGroupHasGrown() throws IOException {
-        var plan = TestCluster.plan(1, 1).withFirstPort(FreePorts.find(6));
-        try (TestCluster cluster = TestCluster.start(plan, dir.resolve("cluster"))) {
-            Path folder = cluster.folder().path();
-            cluster.succeed(0, PUT, put("alone"));
-            cluster.nodes.kill(0);
-            ClusterFolder old = ClusterFolder.open(ReplaceTest.copy(folder, dir.resolve("old")));
-            cluster.nodes.start(0);
-            cluster.nodes.awaitReady(TestCluster.PATIENCE);
-            var growing = CompletableFuture.supplyAsync(() -> Cli.run("replicas", 3, "--cluster", folder));
-            eventually("the new replicas start", () -> !cluster.nodes.follow().isEmpty());
-            growing.join().output();
+        ClusterFolder grown = TestCluster.plan(1, 3).create(dir.resolve("cluster"));
+        ClusterFolder old = GrownCluster.firstHostAlone(grown, dir.resolve("old"));
+        Starts.edit(grown.path().resolve(ClusterFile.NAME), text -> text.replace("epoch = 0", "epoch = 3"));
+        try (TestCluster cluster = TestCluster.start(ClusterFolder.open(grown.path()))) {
             cluster.succeed(0, PUT, put("grown"));
             cluster.nodes.kill(0);
 

@@ -40,9 +40,8 @@ record SavedAnswer(
         }
         JsonValue proof = answer.get("proof");
         long format = proof.get("format").number();
-        if (format != Excerpt.FORMAT && format != Extract.FORMAT) {
-            throw new InvalidProof(
-                    "the proof has format " + format + ", and this release reads 1 to " + Extract.FORMAT);
+        if (format < Excerpt.FORMAT || format > Proof.FORMAT) {
+            throw new InvalidProof("the proof has format " + format + ", and this release reads 1 to " + Proof.FORMAT);
         }
         answer.only("result", "heights", "frame", "token", "sub_reads", "trace", "proof");
         return new SavedAnswer(
@@ -101,7 +100,11 @@ record SavedAnswer(
     }
 
     private static Evidence evidence(int format, JsonValue evidence, Topology topology) throws InvalidProof {
-        Shown shown = format == Excerpt.FORMAT ? excerpt(evidence) : extract(evidence);
+        Shown shown = format == Excerpt.FORMAT ? excerpt(evidence) : extract(format, evidence);
+        long epoch = format < Proof.FORMAT
+                ? Evidence.NO_EPOCH
+                : evidence.get("epoch").number();
+        evidence.require(format < Proof.FORMAT || epoch >= 0, "of an epoch from 0 on");
         List<Signature> certificate = new ArrayList<>();
         for (JsonValue signature : evidence.get("certificate").items()) {
             signature.only("node", "signature");
@@ -111,12 +114,17 @@ record SavedAnswer(
         }
         return new Evidence(
                 evidence.get("group").named(topology.groupBound(), Topology::groupName, "a group of this cluster"),
+                epoch,
                 shown,
                 certificate);
     }
 
-    private static Extract extract(JsonValue evidence) throws InvalidProof {
-        evidence.only("group", "height", "certificate", "rows");
+    private static Extract extract(int format, JsonValue evidence) throws InvalidProof {
+        if (format < Proof.FORMAT) {
+            evidence.only("group", "height", "certificate", "rows");
+        } else {
+            evidence.only("group", "epoch", "height", "certificate", "rows");
+        }
         return new Extract(evidence.get("height").number(), evidence.get("rows").bytes());
     }
 

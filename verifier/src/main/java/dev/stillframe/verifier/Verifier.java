@@ -90,7 +90,8 @@ public final class Verifier {
         }
         // This comes last only because the checks above can say more about what is wrong.
         byte[] statement = proof.statement(answer.frame(), answer.token(), answer.traceDigest());
-        if (!keys.hasSigned(proof.node(), answer.frame(), statement, answer.signature())) {
+        if (!keys.hasSigned(
+                proof.node(), answer.frame(), proof.format() < Proof.FORMAT, statement, answer.signature())) {
             throw new InvalidProof("the call, the frame, the token, the trace or the proof is not as "
                     + keys.topology().nodeName(proof.node()) + " signed it");
         }
@@ -106,8 +107,9 @@ public final class Verifier {
     private Map<Integer, ProvenGroup> provenGroups(SavedAnswer answer) throws InvalidProof {
         Map<Integer, ProvenGroup> groups = new TreeMap<>();
         Map<String, Long> heights = new LinkedHashMap<>();
+        var certificates = new Certificates(keys, answer.proof(), answer.frame());
         for (Evidence evidence : answer.proof().groups()) {
-            ProvenGroup group = ProvenGroup.of(evidence, answer.proof().cluster(), answer.frame(), keys);
+            ProvenGroup group = ProvenGroup.of(evidence, certificates);
             groups.put(evidence.group(), group);
             heights.put(Topology.groupName(evidence.group()), group.height());
         }

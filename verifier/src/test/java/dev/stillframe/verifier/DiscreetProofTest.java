@@ -29,7 +29,7 @@ class DiscreetProofTest {
         assertThat(after.at("/proof/groups/0/rows")).isEqualTo(before.at("/proof/groups/0/rows"));
         assertThat(after.at("/proof/groups/0").properties())
                 .map(Map.Entry::getKey)
-                .containsExactly("group", "height", "certificate", "rows");
+                .containsExactly("group", "epoch", "height", "certificate", "rows");
         shop.verifier(Shop.FIRST).verify(Shop.bytes(after));
     }
 

@@ -1,5 +1,6 @@
 package dev.stillframe.verifier;
 
+import static dev.stillframe.verifier.ForgeryTest.flipped;
 import static dev.stillframe.verifier.Shop.bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,24 +9,56 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stillframe.core.base.cluster.Version;
-import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.simulator.Machine;
+import dev.stillframe.cluster.Signers;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Format 1, which a cluster gives under cluster version 2. */
-class ForgedExcerptTest extends ForgeryTest {
-    private static final Pages PAGES = Pages.of(new Shop(3, 1, Version.FIRST));
+/** Format 1, in answers that were saved from a simulated {@link Shop} under cluster version 2. */
+class ForgedExcerptTest {
+    private static final Topology TOPOLOGY = new Topology(3, 3);
+    private static final Forger FORGER = new Forger(
+            TOPOLOGY,
+            new String(saved("signing-keys.txt"), UTF_8)
+                    .lines()
+                    .map(HexFormat.of()::parseHex)
+                    .toList());
+    private static final Verifier VERIFIER = verifierUpgradedAt(Signers.OPEN);
 
-    ForgedExcerptTest() {
-        super(PAGES);
+    private final ObjectNode old = answer("old.json");
+    private final ObjectNode page = answer("page.json");
+    private final ObjectNode answer = answer("page.json");
+
+    @Test
+    void itHoldsOnlyForFramesBeforeTheUpgrade() throws InvalidProof {
+        long frame = answer.get("frame").asLong();
+
+        assertThat(verifierUpgradedAt(frame + 1_000_000).verify(bytes(answer)).result())
+                .contains("[51,0]");
+        assertThatThrownBy(() -> verifierUpgradedAt(frame - 1).verify(bytes(answer)))
+                .hasMessageContaining("format 1, which this cluster did not give at that frame");
     }
 
     @Test
-    void itIsTheFormatThatTheLastReleaseReads() {
-        assertThat(answer.at("/proof/format").asInt()).isOne();
+    void changingAnyByteOfTheAnswerFails() throws InvalidProof {
+        ForgeryTest.assertEveryByteCounts(VERIFIER, bytes(answer));
+    }
+
+    @Test
+    void mangledAnswersAreRefusedAndNothingElseIsThrown() throws IOException {
+        ForgeryTest.assertManglingFails(VERIFIER, page);
+    }
+
+    @Test
+    void itsTraceIsCalledUnchecked() throws InvalidProof {
+        assertThat(VERIFIER.verify(bytes(answer)).hasUncheckedTrace()).isFalse();
+        answer.putArray("trace");
+        assertThat(VERIFIER.verify(bytes(answer)).hasUncheckedTrace()).isTrue();
     }
 
     @Test
@@ -46,6 +79,18 @@ class ForgedExcerptTest extends ForgeryTest {
             }
             headers.set(index, header);
         }
+    }
+
+    @Test
+    void aRowLeftOutOfARange() {
+        answer.withArray("/result/names").remove(0);
+        assertLieFails("the result is not what the code computes");
+    }
+
+    @Test
+    void aCertificateShortOfAMajority() {
+        answer.withArray("/proof/groups/1/certificate").remove(0);
+        assertLieFails("the certificate of g1 has 1 of the 2 signatures");
     }
 
     @Test
@@ -72,8 +117,8 @@ class ForgedExcerptTest extends ForgeryTest {
 
     @Test
     void aFrameBetweenTwoBlocksNeedsBothHeadersAndIsSignedByItsNode() throws InvalidProof {
-        ObjectNode between = countWithTwoHeaders();
-        verifier.verify(bytes(between));
+        ObjectNode between = answer("between.json");
+        VERIFIER.verify(bytes(between));
 
         answer.setAll(between.deepCopy());
         answer.withArray("/proof/groups/0/headers").remove(0);
@@ -81,27 +126,29 @@ class ForgedExcerptTest extends ForgeryTest {
 
         // The heights are the same a microsecond later, so only the node's signature can tell.
         between.put("frame", "" + (between.get("frame").asLong() + 1));
-        assertThatThrownBy(() -> verifier.verify(bytes(between))).hasMessageContaining("is not as g0-r0 signed it");
+        assertThatThrownBy(() -> VERIFIER.verify(bytes(between))).hasMessageContaining("is not as g0-r0 signed it");
     }
 
-    /** A read of g2 alone. Groups seal the same stamps, unless one is late. */
-    private ObjectNode countWithTwoHeaders() {
-        return IntStream.range(0, 40)
-                .mapToObj(this::countAfterALateSeal)
-                .filter(count -> count.get("heights").has("g2")
-                        && count.at("/proof/groups/0/headers").size() == 2)
-                .findFirst()
-                .orElseThrow();
+    private void assertLieFails(String why) {
+        assertThatThrownBy(() -> VERIFIER.verify(FORGER.signedAfresh(answer)))
+                .isInstanceOf(InvalidProof.class)
+                .hasMessageContaining(why);
     }
 
-    private ObjectNode countAfterALateSeal(int round) {
-        Machine late = shop.cluster.awaitLeader(2);
-        late.pause();
-        String item = "{\"name\": \"late-" + round + "\", \"count\": 1}";
-        shop.cluster.submit(0, Request.update("stock", "put", item.getBytes(UTF_8), null), _ -> {});
-        shop.cluster.timeline().runFor(30_000);
-        late.resume();
-        shop.cluster.timeline().runFor(1_000L * (round % 10));
-        return shop.prove(0, "stock", "count", "\"absent-" + round + "\"");
+    private static Verifier verifierUpgradedAt(long frame) {
+        return new Verifier(
+                FORGER.publicKeys(Signers.NONE.withOldProofsUntil(frame)), Limits.DEFAULTS, List.of(saved("shop.jar")));
+    }
+
+    private static ObjectNode answer(String name) {
+        return Shop.tree(saved(name));
+    }
+
+    private static byte[] saved(String name) {
+        try (InputStream in = ForgedExcerptTest.class.getResourceAsStream("/format-1/" + name)) {
+            return in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -2,13 +2,14 @@ package dev.stillframe.verifier;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.core.reads.proof.Evidence;
+import dev.stillframe.core.reads.proof.Proof;
 import dev.stillframe.core.reads.proof.Signature;
 import dev.stillframe.core.reads.proof.Signer;
 import java.io.IOException;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
-/** Format 2, in which only the certificate ties the rows to a height and a frame. */
+/** The present format, in which only the certificate ties the rows to a height and a frame. */
 class ForgedExtractTest extends ForgeryTest {
     private static final Pages PAGES = Pages.of(new Shop(3, 1));
     private static final String UNSIGNED = "did not make of these rows at this frame and height";
@@ -36,7 +37,11 @@ class ForgedExtractTest extends ForgeryTest {
         SavedAnswer saved = SavedAnswer.parse(Shop.bytes(answer), shop.cluster.topology());
         Evidence evidence = saved.proof().groups().get(1);
         byte[] statement = Signature.statement(
-                2, saved.proof().cluster(), 1, evidence.shown().digest(saved.frame()));
+                Proof.FORMAT,
+                saved.proof().cluster(),
+                1,
+                evidence.epoch(),
+                evidence.shown().digest(saved.frame()));
         var liar = new Signer(
                 shop.cluster.machine(evidence.certificate().getFirst().node()).settings());
         group.withObject("/certificate/0").put("signature", liar.sign(statement));

@@ -56,7 +56,10 @@ abstract class ForgeryTest {
 
     @Test
     void changingAnyByteOfTheAnswerFails() throws InvalidProof {
-        byte[] json = bytes(answer);
+        assertEveryByteCounts(verifier, bytes(answer));
+    }
+
+    static void assertEveryByteCounts(Verifier verifier, byte[] json) throws InvalidProof {
         verifier.verify(json);
         for (int at = 0; at < json.length; at++) {
             byte[] changed = json.clone();
@@ -197,10 +200,10 @@ abstract class ForgeryTest {
 
     @Test
     void aLaterFormat() {
-        answer.withObject("/proof").put("format", 3).put("more", true);
+        answer.withObject("/proof").put("format", 4).put("more", true);
 
         assertThatThrownBy(() -> verifier.verify(bytes(answer)))
-                .hasMessage("the proof has format 3, and this release reads 1 to 2");
+                .hasMessage("the proof has format 4, and this release reads 1 to 3");
     }
 
     @Test
@@ -218,6 +221,10 @@ abstract class ForgeryTest {
 
     @Test
     void mangledAnswersAreRefusedAndNothingElseIsThrown() throws IOException {
+        assertManglingFails(verifier, page);
+    }
+
+    static void assertManglingFails(Verifier verifier, ObjectNode page) throws IOException {
         SplittableRandom random = new SplittableRandom(5);
         List<JsonNode> oddities = new ArrayList<>();
         Shop.JSON

@@ -1,90 +1,95 @@
 package dev.stillframe.verifier;
 
+import static dev.stillframe.core.reads.proof.Evidence.NO_EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stillframe.cluster.Changes;
+import dev.stillframe.cluster.Signers;
+import dev.stillframe.cluster.Signers.FormerSize;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Version;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** In both formats, since whoever has old keys may choose either. */
-@ParameterizedClass
-@ValueSource(ints = {Version.FIRST, Version.THIRD})
+/** When a key counts, and what a proof that names no epoch needs. Whoever has old keys may choose either format. */
 class RetiredKeysTest {
-    private final Shop shop;
-    private final ObjectNode answer;
-    private final long frame;
+    private static final Shop SHOP = new Shop(3, 1);
+    private static final Forger FORGER = Forger.of(SHOP.cluster);
+    private static final Signers UPGRADED = Signers.NONE.withOldProofsUntil(Signers.OPEN);
 
-    RetiredKeysTest(int version) {
-        shop = new Shop(3, 1, version);
-        // A node of g1 answers, from the rows of g0.
-        answer = shop.prove(3, "front", "time", "{}");
-        frame = answer.get("frame").asLong();
+    /** A node of g1 answers, from the rows of g0. */
+    private static final ObjectNode ANSWER = SHOP.prove(3, "front", "time", "{}");
+
+    private static final long FRAME = ANSWER.get("frame").asLong();
+
+    @ParameterizedTest
+    @ValueSource(longs = {NO_EPOCH, 0})
+    void aKeyCertifiesNothingAfterItsEnd(long epoch) throws InvalidProof {
+        byte[] answer = FORGER.certified(ANSWER, epoch, 0, 1);
+
+        assertHolds(UPGRADED.withKeysEnded(keyOf(1), FRAME), answer);
+        assertFails(UPGRADED.withKeysEnded(keyOf(1), FRAME - 1), answer, "a key that had been retired");
+        assertFails(UPGRADED.withKeysEnded(keyOf(3), FRAME - 1), answer, "is not as g1-r0 signed it");
     }
 
     @Test
-    void aKeyCertifiesNothingAfterItsEnd() throws InvalidProof {
-        String name = answer.at("/proof/groups/0/certificate/0/node").asText();
-        int signer = Integer.parseInt(name.substring("g0-r".length()));
+    void norBeforeItsStart() throws InvalidProof {
+        byte[] answer = FORGER.certified(ANSWER, 0, 0, 1);
 
-        assertThat(verify(signer, frame + 1_000_000).frame()).isEqualTo(frame);
-        assertThatThrownBy(() -> verify(signer, frame - 1)).hasMessageContaining("a key that had been retired");
+        assertHolds(UPGRADED.withKeysBegun(keyOf(1), FRAME), answer);
+        assertFails(UPGRADED.withKeysBegun(keyOf(1), FRAME + 1), answer, "was yet to come");
     }
 
     @Test
-    void norDoesItSignAnAnswer() {
-        assertThatThrownBy(() -> verify(3, frame - 1)).hasMessageContaining("is not as g1-r0 signed it");
+    void anOldFormatHoldsOnlyUntilTheUpgradeAndWithKeysFromBeforeIt() throws InvalidProof {
+        byte[] answer = FORGER.certified(ANSWER, NO_EPOCH, 0, 1);
+
+        assertHolds(Signers.NONE.withOldProofsUntil(FRAME), answer);
+        assertFails(Signers.NONE.withOldProofsUntil(FRAME - 1), answer, "did not give at that frame");
+        assertFails(Signers.NONE, answer, "did not give at that frame");
+        assertFails(UPGRADED.withKeysBegun(keyOf(1), 0), answer, "was yet to come");
     }
 
     @Test
-    void norDoesTheMajorityOfAFormerSize() throws InvalidProof {
-        ((ArrayNode) answer.at("/proof/groups/0/certificate")).remove(1);
-        byte[] lie = shop.signedByALiar(answer);
+    void theMajorityOfAFormerSizeCountsOnlyInAnOldFormatAndUntilItsEnd() throws InvalidProof {
+        byte[] answer = FORGER.certified(ANSWER, NO_EPOCH, 0);
 
-        assertThat(verify(aloneUntil(frame + 1_000_000), lie).frame()).isEqualTo(frame);
-        assertThatThrownBy(() -> verify(aloneUntil(frame - 1), lie)).hasMessageContaining("1 of the 2 signatures");
+        assertHolds(formerly(1, Signers.OPEN, FRAME), answer);
+        assertFails(formerly(1, Signers.OPEN, FRAME - 1), answer, "1 of the 2 signatures");
+        assertFails(formerly(1, Signers.OPEN, FRAME), FORGER.certified(ANSWER, 0, 0), "1 of the 2 signatures");
     }
 
-    @Test
-    void aGroupThatHasShrunkStillNeedsItsFormerMajorityForTheFramesOfThatTime() throws InvalidProof {
-        byte[] twoSigned = Shop.bytes(answer);
+    @ParameterizedTest
+    @ValueSource(longs = {NO_EPOCH, 0})
+    void aGroupThatShrankBeforeTheUpgradeStillNeedsItsFormerMajorityForTheFramesOfThatTime(long epoch)
+            throws InvalidProof {
+        byte[] answer = FORGER.certified(ANSWER, epoch, 0, 1);
 
-        assertThatThrownBy(() -> verify(five(0, frame + 1_000_000), twoSigned))
-                .hasMessageContaining("2 of the 3 signatures");
-        assertThat(verify(five(0, frame - 1), twoSigned).frame()).isEqualTo(frame);
-        assertThat(verify(five(frame + 1_000_000, frame + 2_000_000), twoSigned).frame())
-                .isEqualTo(frame);
+        assertFails(formerly(5, 0, FRAME), answer, "2 of the 3 signatures");
+        assertHolds(formerly(5, 0, FRAME - 1), answer);
+        assertHolds(formerly(5, FRAME, FRAME + 1), answer);
     }
 
-    private static Changes five(long after, long until) {
-        return new Changes("", List.of(), List.of(new Changes.FormerSize(5, after, until)));
+    private static Signers formerly(int voting, long after, long until) {
+        return new Signers(List.of(), Map.of(), Map.of(), Signers.OPEN, List.of(new FormerSize(voting, after, until)));
     }
 
-    private static Changes aloneUntil(long end) {
-        return new Changes("", List.of(), List.of(new Changes.FormerSize(1, end)));
+    private static List<byte[]> keyOf(int node) {
+        return List.of(FORGER.publicKey(node));
     }
 
-    private Verified verify(int retired, long end) throws InvalidProof {
-        var ends = Map.of(HexFormat.of().formatHex(shop.publicKey(retired)), end);
-        return verify(new Changes("", List.of(), List.of(), ends, null), Shop.bytes(answer));
+    private static void assertHolds(Signers signers, byte[] answer) throws InvalidProof {
+        assertThat(verify(signers, answer).frame()).isEqualTo(FRAME);
     }
 
-    private Verified verify(Changes changes, byte[] body) throws InvalidProof {
-        var keys = new PublicKeys(
-                shop.cluster.topology(),
-                IntStream.range(0, 9)
-                        .mapToObj(node -> List.of(shop.publicKey(node)))
-                        .toList(),
-                changes);
-        return new Verifier(keys, Limits.DEFAULTS, List.of(Shop.FIRST)).verify(body);
+    private static void assertFails(Signers signers, byte[] answer, String why) {
+        assertThatThrownBy(() -> verify(signers, answer)).hasMessageContaining(why);
+    }
+
+    private static Verified verify(Signers signers, byte[] answer) throws InvalidProof {
+        return new Verifier(FORGER.publicKeys(signers), Limits.DEFAULTS, List.of(Shop.FIRST)).verify(answer);
     }
 }

@@ -6,11 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stillframe.cluster.Signers;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
-import dev.stillframe.core.reads.proof.Signer;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Request;
@@ -19,8 +18,6 @@ import dev.stillframe.simulator.SimulatedCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 
 /** A simulated cluster of three groups with a little shop on it, and a node that will sign anything. */
 final class Shop {
@@ -103,12 +100,7 @@ final class Shop {
     final SimulatedCluster cluster;
 
     Shop(long seed, int spread) {
-        this(seed, spread, Version.newest());
-    }
-
-    Shop(long seed, int spread, int version) {
-        cluster = SimulatedCluster.start(
-                new Topology(0, version, 3, 3, 3, new Topology(3, 3).seats()), Limits.DEFAULTS, seed);
+        cluster = SimulatedCluster.start(new Topology(3, 3), Limits.DEFAULTS, seed);
         cluster.deploy(FIRST, spread);
         put("ink", 41);
         put("nib", 42);
@@ -157,8 +149,12 @@ final class Shop {
 
     static ObjectNode tree(Response response) {
         assertThat(response).isInstanceOf(Answer.class);
+        return tree(((Answer) response).json());
+    }
+
+    static ObjectNode tree(byte[] json) {
         try {
-            return (ObjectNode) JSON.readTree(((Answer) response).json());
+            return (ObjectNode) JSON.readTree(json);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -169,13 +165,7 @@ final class Shop {
     }
 
     byte[] publicKey(int node) {
-        return publicKey(cluster, node);
-    }
-
-    private static byte[] publicKey(SimulatedCluster cluster, int node) {
-        return new Ed25519PrivateKeyParameters(cluster.machine(node).settings().signingKey())
-                .generatePublicKey()
-                .getEncoded();
+        return Forger.of(cluster).publicKey(node);
     }
 
     PublicKeys keys() {
@@ -187,23 +177,14 @@ final class Shop {
     }
 
     static PublicKeys keysOf(SimulatedCluster cluster, Topology later) {
-        return new PublicKeys(
-                later,
-                IntStream.range(0, cluster.topology().nodes())
-                        .mapToObj(node -> List.of(publicKey(cluster, node)))
-                        .toList());
+        return new Forger(later, Forger.of(cluster).signingKeys()).publicKeys(Signers.NONE);
     }
 
     Verifier verifier(byte[]... jars) {
         return new Verifier(keys(), Limits.DEFAULTS, List.of(jars));
     }
 
-    /** The answer as its node would send it if that node lied: with its own signature made afresh. */
     byte[] signedByALiar(ObjectNode answer) throws InvalidProof {
-        SavedAnswer saved = SavedAnswer.parse(bytes(answer), cluster.topology());
-        byte[] signature = new Signer(cluster.machine(saved.proof().node()).settings())
-                .sign(saved.proof().statement(saved.frame(), saved.token()));
-        answer.withObject("/proof").put("signature", signature);
-        return bytes(answer);
+        return Forger.of(cluster).signedAfresh(answer);
     }
 }

@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.simulator.SimulatedCluster;
@@ -46,19 +43,6 @@ class TracedProofTest {
             assertRefused(answer);
         }
         assertRefused(SHOP.page(0).set("trace", traced(SHOP.cluster).get("trace")));
-    }
-
-    @Test
-    void anOlderProofHoldsAndItsTraceIsCalledUnchecked() throws InvalidProof {
-        var second = new Topology(0, Version.THIRD - 1, 1, 1, 1, new Topology(1, 1).seats());
-        SimulatedCluster old = SimulatedCluster.start(second, Limits.DEFAULTS, 1);
-        old.deploy(Shop.FIRST, 1);
-        var ofOld = new Verifier(Shop.keysOf(old), Limits.DEFAULTS, List.of(Shop.FIRST));
-        ObjectNode answer = traced(old);
-
-        assertThat(ofOld.verify(Shop.bytes(answer)).hasUncheckedTrace()).isTrue();
-        assertThat(ofOld.verify(Shop.bytes(answer.without("trace"))).hasUncheckedTrace())
-                .isFalse();
     }
 
     private void assertRefused(ObjectNode answer) {

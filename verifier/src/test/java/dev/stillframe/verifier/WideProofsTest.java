@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class WideProofsTest {
     /** Every job of a worker takes as long as a wide proof's rows do. */
@@ -36,10 +35,9 @@ class WideProofsTest {
                 .allMatch(response -> ((Failure) response).code() == Code.OVERLOADED);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void oneOfManyRowsIsRefusedBeforeItHasReadThem(int version) throws InvalidProof {
-        Shop shop = new Shop(1, 1, version);
+    @Test
+    void oneOfManyRowsIsRefusedBeforeItHasReadThem() throws InvalidProof {
+        Shop shop = new Shop(1, 1);
         IntStream.range(0, 5).forEach(key -> shop.update("stock-0", "blob", "" + key));
         shop.prove(3, "front", "heavy", "5");
         shop.cluster.machines().forEach(machine -> machine.processor().slowJobsBy(60_000));

@@ -74,6 +74,7 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
             case UNAUTHORIZED -> 403;
             case NOT_FOUND -> 404;
             case CONFLICT -> 409;
+            case STOPPED -> 410;
             case TOO_DEEP, CYCLE, OVER_BUDGET, REJECTED -> 422;
             case OVERLOADED -> 429;
             case SERVICE_ERROR -> 500;

@@ -66,6 +66,7 @@ public final class AdminRoutes {
             case "/v1/admin/messages/cancel_timers" -> triage(head, Triage.Verb.CANCEL_TIMERS);
             case "/v1/admin/pin" -> ofVoter(pin(head));
             case "/v1/admin/pinned" -> ofVoter(pinned(head));
+            case "/v1/admin/stop" -> toLeader(head, _ -> new Command.Stop());
             case "/v1/admin/move" -> move(head);
             case "/v1/admin/shards" -> toLeader(head, Command.DescribeShards::new);
             case "/v1/admin/reshard" -> reshard(head);

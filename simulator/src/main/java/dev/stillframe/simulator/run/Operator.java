@@ -30,6 +30,7 @@ final class Operator {
     private final Proposals register;
     private boolean busy;
     private boolean deploying;
+    private int mostReplicas = Topology.MOST_REPLICAS;
 
     Operator(SimulatedCluster cluster, Health health, DiskDamage damage, Coverage coverage, Dice dice) {
         this.cluster = cluster;
@@ -149,7 +150,9 @@ final class Operator {
     }
 
     void resize() {
-        int wanted = dice.oneOf(1, 2, 3, 3, 5, 5, 7);
+        mostReplicas = Math.min(
+                mostReplicas, NextEpoch.mostReplicasAfter(cluster.topology().voting()));
+        int wanted = Math.min(dice.oneOf(1, 2, 3, 3, 5, 5, 7), mostReplicas);
         if (!busy && wanted * cluster.topology().groupNumbers().size() <= MOST_NODES) {
             busy = true;
             damage.limitTo(wanted);

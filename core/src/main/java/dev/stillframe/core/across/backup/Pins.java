@@ -27,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  * pin at a time, and it goes when its reader falls silent or it has come to cost too much memory.
  */
 public final class Pins {
+    public static final String TAKEN = "another backup is being copied from this node";
+    public static final long SILENCE_MICROS = 10_000_000;
+
     private static final long SEAL_PATIENCE_MICROS = 3_000_000;
-    private static final long SILENCE_MICROS = 10_000_000;
     private static final int HEAP_PERCENT = 20;
 
     private static final class Pin {
@@ -68,7 +70,7 @@ public final class Pins {
     public void pin(long frame, Consumer<Response> done) {
         node.timers().refresh();
         if (pin != null) {
-            done.accept(new Failure(Code.OVERLOADED, "another backup is being copied from this node"));
+            done.accept(new Failure(Code.OVERLOADED, TAKEN));
         } else {
             pin = new Pin(frame, done, node.now() + SEAL_PATIENCE_MICROS);
         }

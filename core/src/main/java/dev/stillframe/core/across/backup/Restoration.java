@@ -60,11 +60,12 @@ public final class Restoration {
         return opening(saved.header(), saved.height() + 1, frame, atFrame, withNoRemoval(saved.state()));
     }
 
-    /** The new cluster counts its epochs anew, and nobody will finish the removal of a group there. */
+    /** The new cluster counts its epochs anew, is not stopped, and nobody will finish the removal of a group there. */
     private static Snapshot withNoRemoval(Snapshot state) {
         Draft draft = state.edit();
         Retirement.forget(draft);
         HistoryLoss.forget(draft);
+        FinalStop.forget(draft);
         return draft.commit();
     }
 

@@ -58,6 +58,14 @@ public final class NextEpoch {
         return next.build();
     }
 
+    /**
+     * The most replicas that groups may ever have once they have had this many votes. Old copies of those disks cannot tell
+     * themselves from a group that has lost its power, and serve. So they must never be a minority, which may be damaged.
+     */
+    public static int mostReplicasAfter(int voting) {
+        return voting == 1 ? 1 : 2 * voting;
+    }
+
     public static boolean hasSize(Topology now, int wanted) {
         return now.replicas() == wanted && now.voting() == wanted;
     }

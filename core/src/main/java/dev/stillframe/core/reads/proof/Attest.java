@@ -11,12 +11,10 @@ import java.util.List;
 /**
  * Asks a replica to sign what a proof shows of its group at a frame.
  *
- * @param format the proof's. Format 1 is sent as release 0.2.0 sends it, and format 2 after an empty list of its ranges
- * @param withRows whether the replica is to send what is {@link Shown} as well
+ * @param withRows whether the replica is to send the {@link Extract} as well
  * @param leftMicros until the proof's deadline
  */
-public record Attest(long id, long frame, List<Range> ranges, int format, boolean withRows, int leftMicros)
-        implements LinkMessage {
+public record Attest(long id, long frame, List<Range> ranges, boolean withRows, int leftMicros) implements LinkMessage {
     /** How many ranges a node asks for at once, or works on. That is two of the widest proofs, and a fraction of a second. */
     static final int MOST_RANGES_UNDER_WAY = 20_480;
 
@@ -28,39 +26,24 @@ public record Attest(long id, long frame, List<Range> ranges, int format, boolea
     private static final int USUAL_RANGE_BYTES = 256;
 
     public static Attest read(Decoder in) {
-        long id = in.i64();
-        long frame = in.i64();
-        List<Range> ranges = in.list(Range::read);
-        return in.remaining() == 0
-                ? new Attest(id, frame, ranges, Excerpt.FORMAT, !ranges.isEmpty(), MOST_LEFT_MICROS)
-                : new Attest(
-                        id,
-                        frame,
-                        in.list(Attest::readRange),
-                        Extract.FORMAT,
-                        in.bool(),
-                        in.below(MOST_LEFT_MICROS + 1));
+        return new Attest(in.i64(), in.i64(), in.list(Attest::readRange), in.bool(), in.below(MOST_LEFT_MICROS + 1));
     }
 
-    static Attest of(long id, long frame, List<Range> ranges, int format) {
-        return new Attest(id, frame, ranges, format, true, MOST_LEFT_MICROS);
+    static Attest of(long id, long frame, List<Range> ranges) {
+        return new Attest(id, frame, ranges, true, MOST_LEFT_MICROS);
     }
 
     Attest within(long micros) {
-        return new Attest(id, frame, ranges, format, withRows, Math.clamp(micros, 0, MOST_LEFT_MICROS));
+        return new Attest(id, frame, ranges, withRows, Math.clamp(micros, 0, MOST_LEFT_MICROS));
     }
 
-    /** In format 1 a replica signs only a header, for which it needs no ranges. */
     Attest signatureOnly() {
-        return new Attest(id, frame, format == Excerpt.FORMAT ? List.of() : ranges, format, false, leftMicros);
+        return new Attest(id, frame, ranges, false, leftMicros);
     }
 
     /** The most that it takes on a link. */
     long bytes() {
-        return bytesOf(ranges)
-                - (format == Excerpt.FORMAT
-                        ? 0
-                        : ranges.stream().mapToLong(Attest::sharedBytes).sum());
+        return bytesOf(ranges) - ranges.stream().mapToLong(Attest::sharedBytes).sum();
     }
 
     private static int sharedBytes(Range range) {
@@ -85,12 +68,7 @@ public record Attest(long id, long frame, List<Range> ranges, int format, boolea
 
     @Override
     public void write(Encoder out) {
-        out.i64(id).i64(frame);
-        if (format == Excerpt.FORMAT) {
-            out.list(ranges, Range::write);
-        } else {
-            out.varint(0).list(ranges, Attest::writeRange).bool(withRows).varint(leftMicros);
-        }
+        out.i64(id).i64(frame).list(ranges, Attest::writeRange).bool(withRows).varint(leftMicros);
     }
 
     /** Most ranges are one key, whose end repeats their start. */

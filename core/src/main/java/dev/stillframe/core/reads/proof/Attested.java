@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.proof;
 
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
@@ -10,11 +11,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to an {@link Attest}.
  *
+ * @param epoch the one that the signer runs under, which its signature names
+ * @param majority how many of that epoch's voters make a certificate
  * @param digest what the signature is of
  */
 public record Attested(
-        long id, byte[] digest, byte[] signature, @Nullable Shown shown, Hindrance hindrance) implements LinkMessage {
-    /** Why a replica has not done as it was asked. Those after {@code TOO_LARGE} are sent from cluster version 3 on. */
+        long id,
+        long epoch,
+        int majority,
+        byte[] digest,
+        byte[] signature,
+        @Nullable Extract shown,
+        Hindrance hindrance)
+        implements LinkMessage {
+    /** Why a replica has not done as it was asked. */
     public enum Hindrance {
         NONE,
         /** No proof could hold the rows. */
@@ -22,15 +32,28 @@ public record Attested(
         /** The frame has left the replica's window. */
         TOO_OLD,
         /** It has no room or no time. */
-        BUSY
+        BUSY,
+        /** It does not vote in the epoch that it runs under. */
+        NO_VOTE
     }
 
     public static Attested read(Decoder in) {
-        return new Attested(in.i64(), in.raw(Sha256.BYTES), in.bytes(), readShown(in), in.oneOf(Hindrance.values()));
+        return new Attested(
+                in.i64(),
+                in.varint(),
+                in.below(Topology.MOST_REPLICAS + 1),
+                in.raw(Sha256.BYTES),
+                in.bytes(),
+                in.bool() ? Extract.read(in) : null,
+                in.oneOf(Hindrance.values()));
     }
 
     static Attested hindered(long id, Hindrance hindrance) {
-        return new Attested(id, new byte[Sha256.BYTES], new byte[0], null, hindrance);
+        return new Attested(id, 0, 0, new byte[Sha256.BYTES], new byte[0], null, hindrance);
+    }
+
+    Attested withoutRows() {
+        return new Attested(id, epoch, majority, digest, signature, null, hindrance);
     }
 
     @Override
@@ -40,18 +63,10 @@ public record Attested(
 
     @Override
     public void write(Encoder out) {
-        out.i64(id).raw(digest).bytes(signature).varint(shown == null ? 0 : shown.format());
+        out.i64(id).varint(epoch).varint(majority).raw(digest).bytes(signature).bool(shown != null);
         if (shown != null) {
             shown.write(out);
         }
         out.varint(hindrance.ordinal());
-    }
-
-    private static @Nullable Shown readShown(Decoder in) {
-        return switch (in.below(Extract.FORMAT + 1)) {
-            case Excerpt.FORMAT -> Excerpt.read(in);
-            case Extract.FORMAT -> Extract.read(in);
-            default -> null;
-        };
     }
 }

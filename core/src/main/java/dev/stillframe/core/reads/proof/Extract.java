@@ -1,10 +1,8 @@
 package dev.stillframe.core.reads.proof;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
-import java.io.IOException;
 
 /**
  * The ranges that a read covered in one group, and the rows in them. Each signer takes those from its own state, so
@@ -13,19 +11,12 @@ import java.io.IOException;
  * @param rows what an {@link ExtractWriter} wrote
  */
 public record Extract(long height, byte[] rows) implements Shown {
-    public static final int FORMAT = 2;
-
     static Extract read(Decoder in) {
         return new Extract(in.varint(), in.bytes());
     }
 
     static byte[] digest(long frame, long height, byte[] rowsHash) {
         return Sha256.of(new Encoder().i64(frame).i64(height).raw(rowsHash).toBytes());
-    }
-
-    @Override
-    public int format() {
-        return FORMAT;
     }
 
     @Override
@@ -36,10 +27,5 @@ public record Extract(long height, byte[] rows) implements Shown {
     @Override
     public void write(Encoder out) {
         out.varint(height).bytes(rows);
-    }
-
-    @Override
-    public void writeHeight(JsonGenerator out) throws IOException {
-        out.writeNumberField("height", height);
     }
 }

@@ -1,10 +1,9 @@
 package dev.stillframe.core.reads.proof;
 
 import dev.stillframe.core.base.cluster.Memory;
-import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.ledger.AppliedBlock;
-import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.reads.proof.Attested.Hindrance;
@@ -15,7 +14,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -66,7 +64,7 @@ final class Notary {
         long heapBytes =
                 attest.bytes() + (long) RANGE_HEAP_BYTES * attest.ranges().size();
         if (taken.size() >= MOST_TAKEN || (width > Attest.NARROW_RANGES && isBusy()) || !reserve(heapBytes)) {
-            refuse(key, attest);
+            sayBusy(key);
             return;
         }
         Taken request = new Taken(key, attest, node.now(), width, heapBytes);
@@ -91,8 +89,7 @@ final class Notary {
             } else if (!working) {
                 each.remove();
                 serve(request);
-            } else if (attest.format() == Extract.FORMAT
-                    && node.timers().isDue(request.atMicros() + attest.leftMicros() / 2)) {
+            } else if (node.timers().isDue(request.atMicros() + attest.leftMicros() / 2)) {
                 // A queue as long as the deadline would have the worker serve only proofs that have ended.
                 each.remove();
                 forget(request);
@@ -106,25 +103,13 @@ final class Notary {
         AppliedBlock block = serving.getAsBoolean() ? ledger.atFrame(attest.frame()) : null;
         if (block == null) {
             forget(request);
-            if (attest.frame() < ledger.oldest().stamp() && node.topology().version() >= Version.THIRD) {
+            if (attest.frame() < ledger.oldest().stamp()) {
                 node.send(request.key().from(), Attested.hindered(attest.id(), Hindrance.TOO_OLD));
             }
             return;
         }
         working = true;
-        Snapshot state = block.state();
-        if (attest.format() == Extract.FORMAT) {
-            extract(request, block.height(), state, 0);
-            return;
-        }
-        // The frame is sealed, so a height stamped before it has a certified successor.
-        List<Header> headers = block.stamp() == attest.frame()
-                ? List.of(block.header())
-                : List.of(
-                        block.header(),
-                        Objects.requireNonNull(ledger.atHeight(block.height() + 1))
-                                .header());
-        node.host().proofWorker().submit(() -> excerpt(attest, headers, state), attested -> end(request, attested));
+        extract(request, block.height(), block.state(), 0);
     }
 
     /** {@code knownBytes} is the size of the rows once they have been measured, and room for them is reserved. */
@@ -152,15 +137,6 @@ final class Notary {
         node.timers().wakeIn(0);
     }
 
-    private void refuse(Key key, Attest attest) {
-        if (attest.format() == Extract.FORMAT) {
-            sayBusy(key);
-        } else if (attest.withRows()) {
-            // A header's signature is little work, and the asker seeks the rows elsewhere.
-            receive(key.from(), attest.signatureOnly());
-        }
-    }
-
     /** It says nothing while it is at work on the same proof. */
     private void sayBusy(Key key) {
         if (!taken.containsKey(new Key(key.from(), key.id(), !key.rows()))) {
@@ -185,6 +161,11 @@ final class Notary {
     }
 
     private Done extract(Attest attest, long height, Snapshot state, int mostKept) {
+        Topology under = node.topology();
+        if (!under.votersOf(node.group()).contains(node.self())) {
+            // Its signature would name an epoch in which it has no vote.
+            return new Done(Attested.hindered(attest.id(), Hindrance.NO_VOTE), 0);
+        }
         Written written = ExtractWriter.write(state, attest.ranges(), mostKept);
         if (written == null) {
             return new Done(Attested.hindered(attest.id(), Hindrance.TOO_LARGE), 0);
@@ -192,19 +173,9 @@ final class Notary {
         byte[] digest = Extract.digest(attest.frame(), height, written.hash());
         byte[] rows = attest.withRows() ? written.rows() : null;
         Extract extract = rows == null ? null : new Extract(height, rows);
+        byte[] signature = signer.certify(under.epoch(), digest);
         return new Done(
-                new Attested(attest.id(), digest, signer.certify(Extract.FORMAT, digest), extract, Hindrance.NONE),
+                new Attested(attest.id(), under.epoch(), under.majority(), digest, signature, extract, Hindrance.NONE),
                 attest.withRows() && rows == null ? written.size() : 0);
-    }
-
-    private Attested excerpt(Attest attest, List<Header> headers, Snapshot state) {
-        Excerpt excerpt = attest.withRows() ? Excerpt.of(headers, state, attest.ranges()) : null;
-        byte[] digest = headers.getLast().digest();
-        return new Attested(
-                attest.id(),
-                digest,
-                signer.certify(Excerpt.FORMAT, digest),
-                excerpt,
-                attest.withRows() && excerpt == null ? Hindrance.TOO_LARGE : Hindrance.NONE);
     }
 }

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that it takes to run a read again, and to trust the rows that it runs on.
  *
- * @param format that of all that the groups have {@link Shown}
+ * @param format {@link #FORMAT}, unless the proof was saved under an earlier release
  * @param cluster names one history of a cluster, so that evidence from before and after a restore cannot be mixed
  * @param node the node that ran the read. Its group decides the shard of a call with a null key
  * @param groups one for each of the answer's heights
  */
 public record Proof(int format, byte[] cluster, int node, Call call, List<Evidence> groups) {
+    public static final int FORMAT = 3;
+
     /** The most that the rows of one proof may take, before base64. */
     public static final int MOST_BYTES = 8 << 20;
 
@@ -27,7 +29,7 @@ public record Proof(int format, byte[] cluster, int node, Call call, List<Eviden
      */
     public record Call(String service, String method, String argument, String caller) {}
 
-    /** Whether the node's signature covers the answer's trace. A verifier of cluster version 2 would refuse that. */
+    /** Whether the node's signature covers the answer's trace. In the oldest saved proofs it does not. */
     public boolean coversTrace() {
         return groups.stream()
                 .anyMatch(group -> !(group.shown() instanceof Excerpt excerpt)

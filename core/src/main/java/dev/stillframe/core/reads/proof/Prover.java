@@ -3,7 +3,6 @@ package dev.stillframe.core.reads.proof;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.core.base.cluster.Memory;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Deployment;
@@ -51,7 +50,6 @@ final class Prover {
         final Proof.Call call;
         final Terms terms;
         final Answer answer;
-        final int format;
         final int width;
         final byte @Nullable [] trace;
         final Consumer<Response> done;
@@ -65,8 +63,7 @@ final class Prover {
         /** What its requests take on their way to the replicas. */
         long askingBytes;
 
-        Proving(int format, Proof.Call call, Proven read, int width, Consumer<Response> done) {
-            this.format = format;
+        Proving(Proof.Call call, Proven read, int width, Consumer<Response> done) {
             this.call = call;
             this.terms = read.terms();
             this.answer = read.answer();
@@ -107,15 +104,13 @@ final class Prover {
         while (open.size() >= MOST_OPEN || heldBytes() > mostHeldBytes() || !hasTimeFor(width)) {
             end(stuckElsewhere(read.heights()).orElseThrow(() -> new Refusal(overloaded())), overloaded());
         }
-        int format = node.topology().version() >= Version.THIRD ? Extract.FORMAT : Excerpt.FORMAT;
-        Proving proving = new Proving(format, callOf(read.request()), read, width, done);
+        Proving proving = new Proving(callOf(read.request()), read, width, done);
         long id = nextId++;
         rangesOf(read).forEach((group, ranges) -> {
-            Attest attest = Attest.of(id, read.terms().frame(), ranges, format);
+            Attest attest = Attest.of(id, read.terms().frame(), ranges);
             proving.missing.put(
                     group, new SignatureCollector(node, group, sources[group], attest, proving.terms.deadlineAt()));
-            proving.askingBytes +=
-                    attest.bytes() * (format == Extract.FORMAT ? node.topology().replicas() : 1);
+            proving.askingBytes += attest.bytes() * node.topology().voting();
         });
         if (proving.askingBytes > node.memory().largeBytes()) {
             throw new Refusal(tooLarge("send its signers more keys than this node's heap has room for"));
@@ -222,8 +217,8 @@ final class Prover {
                 .proofWorker()
                 .submit(
                         () -> {
-                            Proof proof = new Proof(
-                                    proving.format, signer.cluster(), node.self(), proving.call, proving.found);
+                            Proof proof =
+                                    new Proof(Proof.FORMAT, signer.cluster(), node.self(), proving.call, proving.found);
                             byte[] signature = signer.sign(proof.statement(frame, token, proving.trace));
                             return withProof(proving.answer, proof.toJson(node.topology(), signature));
                         },

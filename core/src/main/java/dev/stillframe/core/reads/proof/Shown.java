@@ -1,13 +1,9 @@
 package dev.stillframe.core.reads.proof;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.wire.Encoder;
-import java.io.IOException;
 
-/** What a proof shows of one group: an {@link Excerpt} in format 1, and an {@link Extract} in format 2. */
+/** What a proof shows of one group: an {@link Extract}, or in a saved proof of format 1 an {@link Excerpt}. */
 public sealed interface Shown permits Excerpt, Extract {
-    int format();
-
     /** The group's height in the frame. */
     long height();
 
@@ -17,7 +13,4 @@ public sealed interface Shown permits Excerpt, Extract {
     byte[] digest(long frame);
 
     void write(Encoder out);
-
-    /** Writes the fields that say which height this is. */
-    void writeHeight(JsonGenerator out) throws IOException;
 }

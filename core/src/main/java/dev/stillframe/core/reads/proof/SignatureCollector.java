@@ -10,10 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Collects one group's {@link Evidence} for one proof: a signature from any majority, and the rows from any one. */
+/**
+ * Collects one group's {@link Evidence} for one proof: signatures from a majority of one epoch's voters, and the rows from
+ * any one. While a change of nodes spreads, it asks again those that have signed under an earlier epoch than another.
+ */
 final class SignatureCollector {
     /** A large request shares its link with consensus, and is likelier to be still on its way than lost. */
     private static final long LARGE_REPEAT_MICROS = 1_000_000;
@@ -31,6 +33,11 @@ final class SignatureCollector {
     private int source;
     private boolean tooOld;
 
+    /** The newest that any signer has named. All of {@link #signers} name it. */
+    private long epoch = Evidence.NO_EPOCH;
+
+    private int majority;
+
     /** The first answer that had the rows. */
     private @Nullable Attested showing;
 
@@ -39,19 +46,20 @@ final class SignatureCollector {
         this.node = node;
         this.group = group;
         this.source = source;
+        this.majority = node.topology().majority();
         this.withRows = withRows;
         this.deadlineAt = deadlineAt;
-        this.repeatMicros =
-                withRows.format() == Excerpt.FORMAT || Memory.isSmall(withRows.bytes()) ? 0 : LARGE_REPEAT_MICROS;
+        this.repeatMicros = Memory.isSmall(withRows.bytes()) ? 0 : LARGE_REPEAT_MICROS;
     }
 
     /** Asks for whatever is missing. */
     void ask() {
         Attest attest = withRows.within(deadlineAt - node.now());
-        boolean uncertified = certificate().size() < node.topology().majority();
-        for (int replica = 0; replica < node.topology().replicas(); replica++) {
-            int peer = node.topology().node(group, replica);
-            if (showing == null && replica == source) {
+        boolean uncertified = certificate().size() < majority;
+        List<Integer> voters = node.topology().votersOf(group);
+        for (int replica = 0; replica < voters.size(); replica++) {
+            int peer = voters.get(replica);
+            if (showing == null && replica == source % voters.size()) {
                 send(peer, attest);
             } else if (uncertified && !signers.containsKey(peer)) {
                 send(peer, attest.signatureOnly());
@@ -69,14 +77,12 @@ final class SignatureCollector {
 
     /** Asks again, and for the rows turns to the next replica that has shown itself able, if any has. */
     void retry() {
-        int replicas = node.topology().replicas();
-        // Those that have signed may all have left the group since.
-        boolean anyAble = IntStream.range(0, replicas)
-                .anyMatch(replica -> signers.containsKey(node.topology().node(group, replica)));
-        if (anyAble) {
+        List<Integer> voters = node.topology().votersOf(group);
+        // Those that have signed may all have lost their votes since.
+        if (voters.stream().anyMatch(signers::containsKey)) {
             do {
-                source = (source + 1) % replicas;
-            } while (!signers.containsKey(node.topology().node(group, source)));
+                source = (source + 1) % voters.size();
+            } while (!signers.containsKey(voters.get(source)));
         }
         ask();
     }
@@ -90,8 +96,15 @@ final class SignatureCollector {
         if (attested.signature().length == 0) {
             return 0;
         }
-        signers.put(from, new Attested(attested.id(), attested.digest(), attested.signature(), null, Hindrance.NONE));
-        Shown shown = attested.shown();
+        if (attested.epoch() > epoch) {
+            epoch = attested.epoch();
+            majority = attested.majority();
+            signers.clear();
+        }
+        if (attested.epoch() == epoch) {
+            signers.put(from, attested.withoutRows());
+        }
+        Extract shown = attested.shown();
         if (showing != null || shown == null) {
             return 0;
         }
@@ -106,7 +119,7 @@ final class SignatureCollector {
 
     /** Whether so many have none that the others are no majority. */
     boolean isRefused() {
-        return busy.cardinality() > node.topology().replicas() - node.topology().majority();
+        return busy.cardinality() > node.topology().voting() - node.topology().majority();
     }
 
     /** Whether some replica no longer has the frame. The others will soon lose it too. */
@@ -118,19 +131,16 @@ final class SignatureCollector {
     @Nullable
     Evidence evidence() {
         List<Signature> certificate = certificate();
-        Shown shown = showing == null ? null : showing.shown();
-        return shown == null || certificate.size() < node.topology().majority()
-                ? null
-                : new Evidence(group, shown, certificate);
+        Extract shown = showing == null ? null : showing.shown();
+        return shown == null || certificate.size() < majority ? null : new Evidence(group, epoch, shown, certificate);
     }
 
     /** What is missing, for a refusal. */
     String shortfall() {
         int signed = certificate().size();
-        int needed = node.topology().majority();
         return Topology.groupName(group)
-                + (signed < needed
-                        ? " gave " + signed + " of the " + needed + " signatures that a certificate needs"
+                + (signed < majority
+                        ? " gave " + signed + " of the " + majority + " signatures that a certificate needs"
                         : " did not send its rows");
     }
 
@@ -139,7 +149,7 @@ final class SignatureCollector {
         return signers.entrySet().stream()
                 .filter(signer -> digest == null
                         || Arrays.equals(digest, signer.getValue().digest()))
-                .limit(node.topology().majority())
+                .limit(majority)
                 .map(signer -> new Signature(signer.getKey(), signer.getValue().signature()))
                 .toList();
     }

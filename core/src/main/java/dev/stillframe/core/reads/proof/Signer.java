@@ -35,8 +35,8 @@ public final class Signer {
     }
 
     /** Signs a {@link Shown#digest} that this replica has worked out from a height that it has certified. */
-    byte[] certify(int format, byte[] digest) {
-        byte[] statement = Signature.statement(format, cluster(), settings.group(), digest);
+    byte[] certify(long epoch, byte[] digest) {
+        byte[] statement = Signature.statement(Proof.FORMAT, cluster(), settings.group(), epoch, digest);
         byte[] signature = recent.computeIfAbsent(ByteBuffer.wrap(statement), _ -> sign(statement));
         if (recent.size() > KEPT_SIGNATURES) {
             recent.pollFirstEntry();

@@ -17,7 +17,9 @@ public enum Code {
     CONFLICT,
     REJECTED,
     SERVICE_ERROR,
-    OUTCOME_UNKNOWN;
+    OUTCOME_UNKNOWN,
+    /** The group has stopped for good, for a final backup. */
+    STOPPED;
 
     /** The name that clients see. */
     public String label() {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
@@ -184,10 +185,12 @@ final class CallJob implements Job {
             throw new Refusal(shed);
         }
         if (cut.isPaused(request.service())) {
+            refuseIfStopped(cut);
             return false;
         }
         Reshard reshard = cut.reshard();
         if (reshard != null && reshard.holds(request.service())) {
+            refuseIfStopped(cut);
             return false;
         }
         if (key != null) {
@@ -210,8 +213,8 @@ final class CallJob implements Job {
                 return true;
             }
         }
+        refuseIfStopped(cut);
         UpdateAttempt.Ready ready = trial.attempt(cut, makerOf(call));
-
         if (ready == null || cut.holdsMessagesOf(ready.execution())) {
             return false;
         }
@@ -231,6 +234,12 @@ final class CallJob implements Job {
                                 ready.execution(),
                                 cut.add(item, ready.execution()).result()));
         return true;
+    }
+
+    private void refuseIfStopped(BlockBuilder cut) throws Refusal {
+        if (FinalStop.isIn(cut.run().state())) {
+            throw new Refusal(FinalStop.refusalOf(node.group()));
+        }
     }
 
     private boolean isFromBeforeResharding(BlockBuilder cut) {

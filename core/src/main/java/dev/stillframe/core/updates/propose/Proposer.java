@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.across.message.Acknowledgements;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Courier;
@@ -178,7 +179,8 @@ public final class Proposer {
                 new Rerouting(node, parts.catalogs(), parts.submissions()),
                 new Replies(node, parts.leaders(), raft.term()));
         this.pipeline = new Pipeline(leading, raft, events);
-        this.mail = new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(job)));
+        this.mail =
+                new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(UntilStopped.ofMail(leading, job))));
         var steps = new Steps(
                 (after, step, logged) -> turnstile.pass(() -> add(new StepJob(after, step, logged))),
                 KeyInheritance::bytesForEveryHeir);
@@ -230,7 +232,7 @@ public final class Proposer {
                     leading.seals().wanted() > ledger.certified().stamp());
         }
         leading.backlog().add(bytes);
-        turnstile.pass(() -> add(jobFor(ticket)));
+        turnstile.pass(() -> add(UntilStopped.ofCommand(leading, ticket, jobFor(ticket))));
     }
 
     /** Whether the cluster is further than this group, as when that has been started again on a copy of its first files. */
@@ -250,6 +252,7 @@ public final class Proposer {
             case Command.Call _,
                     Command.Recall _,
                     Command.MoveShard _,
+                    Command.Stop _,
                     Command.RetireGroup _,
                     Command.DescribeShards _,
                     Command.ReshardService _ -> true;
@@ -331,6 +334,7 @@ public final class Proposer {
                         ticket,
                         cut -> resharder.request(
                                 cut.writes(), cut.run().catalog(), cut.stamp(), reshard.service(), reshard.shards()));
+            case Command.Stop _ -> new RequestJob(ticket, cut -> FinalStop.put(cut.writes()));
             case Command.Barrier _ ->
                 cut -> {
                     cut.passBarrier(ticket);
@@ -370,7 +374,9 @@ public final class Proposer {
             return;
         }
         if (!rejoiner.isApart()) {
-            mail.turn();
+            if (!isStopped()) {
+                mail.turn();
+            }
             leading.repairs().turn();
         }
         for (BlockBuilder spoilt : pipeline.takeSpoilt()) {
@@ -478,6 +484,9 @@ public final class Proposer {
         if (rejoiner.isApart()) {
             return Stream.of(rejoiner.describe());
         }
+        if (isStopped()) {
+            return Stream.empty();
+        }
         return Stream.of(
                         mover.warnings(),
                         resharder.warnings(),
@@ -492,7 +501,12 @@ public final class Proposer {
         gauge.accept("held_replies", (long) leading.replies().heldCount());
         gauge.accept("moving_shards", (long) mover.count());
         gauge.accept("apart", rejoiner.isApart() ? 1L : 0L);
+        gauge.accept("stopped", isStopped() ? 1L : 0L);
         mail.gauges(gauge);
+    }
+
+    private boolean isStopped() {
+        return FinalStop.isIn(ledger.certified().state());
     }
 
     /** Updates that the last block had no room for do not wait out a crowd's interval. */
@@ -525,7 +539,7 @@ public final class Proposer {
     }
 
     private void ended(Job job) {
-        mail.ended(job);
+        mail.ended(UntilStopped.unwrapped(job));
     }
 
     private void offer(AppliedBlock tip, long tick, boolean sealDue) {
@@ -539,7 +553,7 @@ public final class Proposer {
         if (catalog != null) {
             chores.attempt(cut);
         } else if (loadable != null) {
-            chores.attempt(cut, DeployJob.class::isInstance);
+            chores.attempt(cut, job -> UntilStopped.unwrapped(job) instanceof DeployJob);
         }
         leading.courier().drainPrunable(cut.stamp(), prunes::put);
         Map<Channel, Long> due = takePrunes(tip.state());

@@ -107,10 +107,14 @@ public sealed interface Command {
     /** Begins to change a service's number of shards, or asks how far that has come. */
     record ReshardService(String service, int shards) implements Command {}
 
+    /** Ends a group's updates, messages and timers for good. */
+    record Stop() implements Command {}
+
     static Command read(Decoder in) {
-        return switch (in.below(23)) {
+        return switch (in.below(31)) {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
             case 1 -> new Barrier();
+            case 30 -> new Stop();
             case 2 -> new Install(Release.read(in), in.bytes());
             case 3 -> new Activate(Release.read(in));
             case 22 -> new Activate(Release.read(in), true);
@@ -149,6 +153,7 @@ public sealed interface Command {
                 out.optionalString(recall.layout());
             }
             case Barrier _ -> out.u8(1);
+            case Stop _ -> out.u8(30);
             case Install install -> {
                 install.release().write(out.u8(2));
                 out.bytes(install.jar());
@@ -189,6 +194,7 @@ public sealed interface Command {
                 equip.rows().stream().mapToInt(row -> row.value().length).sum();
             case ProposeEpoch propose -> propose.change().length();
             case Barrier _,
+                    Stop _,
                     WriteOff _,
                     Activate _,
                     Reserve _,

@@ -6,18 +6,16 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.Range;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class AttestTest {
-    @ParameterizedTest
-    @ValueSource(ints = {Excerpt.FORMAT, Extract.FORMAT})
-    void itReservesWhatItTakesOnALink(int format) {
+    @Test
+    void itReservesWhatItTakesOnALink() {
         List<Range> ranges = IntStream.range(0, 100)
                 .mapToObj(
                         id -> Range.of(new Encoder().raw(new byte[900]).i32(id).toBytes()))
                 .toList();
-        Attest attest = Attest.of(1, 1, ranges, format);
+        Attest attest = Attest.of(1, 1, ranges);
         Encoder out = new Encoder();
         attest.write(out);
 

@@ -18,9 +18,9 @@ class SignatureCollectorTest {
         Topology topology = new Topology(2, 3);
         Node node =
                 Node.of(new Settings(topology, 0, Limits.DEFAULTS, new byte[1], new byte[1], 1 << 20), new StillHost());
-        SignatureCollector canvass = new SignatureCollector(node, 1, 0, Attest.of(1, 1, List.of(), Extract.FORMAT), 0);
+        SignatureCollector canvass = new SignatureCollector(node, 1, 0, Attest.of(1, 1, List.of()), 0);
         int outsider = topology.node(0, 1);
-        canvass.receive(outsider, new Attested(1, new byte[32], new byte[64], null, Attested.Hindrance.NONE));
+        canvass.receive(outsider, new Attested(1, 0, 2, new byte[32], new byte[64], null, Attested.Hindrance.NONE));
 
         canvass.retry();
 

@@ -1,0 +1,45 @@
+package dev.stillframe.cluster;
+
+import dev.stillframe.core.base.cluster.NextEpoch;
+import java.util.Comparator;
+import java.util.stream.Stream;
+
+/** Refuses a size at which the old disks of an earlier one could serve as a minority, and says how else to get there. */
+final class GrowthLimit {
+    private static final int PORT_STEP = 1_000;
+
+    private GrowthLimit() {}
+
+    static void require(ClusterConfig config, int wanted) {
+        Signers history = config.changes().signers();
+        int voting = config.topology().voting();
+        // A size that an earlier release has outgrown already is beyond help.
+        int smallest = Stream.concat(
+                        history.votersUpTo(config.topology()).stream().map(Signers.Voters::voting),
+                        history.formerSizes().stream().map(Signers.FormerSize::voting))
+                .filter(size -> voting <= NextEpoch.mostReplicasAfter(size))
+                .min(Comparator.naturalOrder())
+                .orElse(voting);
+        if (wanted > NextEpoch.mostReplicasAfter(smallest)) {
+            throw new ClusterException("nothing was changed. " + reason(smallest) + steps(config, wanted));
+        }
+    }
+
+    private static String reason(int smallest) {
+        return smallest == 1
+                ? "Groups with one voting replica do not grow in place, since an old copy of its disk could later serve alone."
+                : "Groups that have had " + smallest + " replicas grow in place only to "
+                        + NextEpoch.mostReplicasAfter(smallest) + ", since old copies of those disks could later serve"
+                        + " as a minority.";
+    }
+
+    private static String steps(ClusterConfig config, int wanted) {
+        int lastPort =
+                config.everyMember().stream().mapToInt(Member::linkPort).max().orElseThrow();
+        String place = config.tls() ? "--hosts HOST,HOST,..." : "--port " + (lastPort / PORT_STEP + 1) * PORT_STEP;
+        return " Move to a new cluster instead. Updates stop from the first step until clients use the new one:"
+                + "\n  stillframe backup --final BACKUP"
+                + "\n  stillframe restore BACKUP --dir NEW --replicas " + wanted + " " + place
+                + "\nThen stop this cluster's nodes, start the new ones, and give clients their addresses and keys";
+    }
+}

@@ -1,0 +1,76 @@
+package dev.stillframe.verifier;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stillframe.cluster.Signers;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.reads.proof.Evidence;
+import dev.stillframe.core.reads.proof.Signature;
+import dev.stillframe.simulator.SimulatedCluster;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+
+/** Holds every node's private key, and will sign anything. */
+record Forger(Topology topology, List<byte[]> signingKeys) {
+    static Forger of(SimulatedCluster cluster) {
+        return new Forger(
+                cluster.topology(),
+                IntStream.range(0, cluster.topology().nodes())
+                        .mapToObj(node -> cluster.machine(node).settings().signingKey())
+                        .toList());
+    }
+
+    byte[] publicKey(int node) {
+        return new Ed25519PrivateKeyParameters(signingKeys.get(node))
+                .generatePublicKey()
+                .getEncoded();
+    }
+
+    PublicKeys publicKeys(Signers signers) {
+        return new PublicKeys(
+                topology,
+                IntStream.range(0, signingKeys.size())
+                        .mapToObj(node -> List.of(publicKey(node)))
+                        .toList(),
+                signers);
+    }
+
+    /** The answer as its node would send it if that node lied: with its own signature made afresh. */
+    byte[] signedAfresh(ObjectNode answer) throws InvalidProof {
+        SavedAnswer saved = SavedAnswer.parse(Shop.bytes(answer), topology);
+        answer.withObject("/proof")
+                .put("signature", sign(saved.proof().node(), saved.proof().statement(saved.frame(), saved.token())));
+        return Shop.bytes(answer);
+    }
+
+    /** An answer of one group, with a certificate of these nodes. With {@link Evidence#NO_EPOCH} it has format 2. */
+    byte[] certified(ObjectNode honest, long epoch, int... nodes) throws InvalidProof {
+        SavedAnswer saved = SavedAnswer.parse(Shop.bytes(honest), topology);
+        Evidence evidence = saved.proof().groups().getFirst();
+        ObjectNode answer = honest.deepCopy();
+        ObjectNode group = answer.withObject("/proof/groups/0").put("epoch", epoch);
+        if (epoch == Evidence.NO_EPOCH) {
+            answer.withObject("/proof").put("format", 2);
+            group.remove("epoch");
+        }
+        byte[] statement = Signature.statement(
+                answer.at("/proof/format").asInt(),
+                saved.proof().cluster(),
+                evidence.group(),
+                epoch,
+                evidence.shown().digest(saved.frame()));
+        ArrayNode certificate = group.putArray("certificate");
+        for (int node : nodes) {
+            certificate.addObject().put("node", topology.nodeName(node)).put("signature", sign(node, statement));
+        }
+        return signedAfresh(answer);
+    }
+
+    private byte[] sign(int node, byte[] statement) {
+        byte[] signature = new byte[Ed25519.SIGNATURE_SIZE];
+        Ed25519.sign(signingKeys.get(node), 0, statement, 0, statement.length, signature, 0);
+        return signature;
+    }
+}
