@@ -14,10 +14,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "key",
         description = "Makes, lists and revokes client keys.",
-        subcommands = {KeyCommand.Add.class, KeyCommand.Show.class, KeyCommand.Revoke.class})
+        subcommands = {KeyCommand.Add.class, KeyCommand.Show.class, KeyCommand.Revoke.class, KeyCommand.Check.class})
 final class KeyCommand {
-    static final String NEXT_STEP = "Changed cluster.toml. Copy it to every host; running nodes notice within 2 s.";
-
     @Command(name = "add", description = "Makes a key and prints it. It cannot be shown again.")
     static final class Add implements Runnable {
         @Parameters(paramLabel = "NAME", description = "What services see as the caller.")
@@ -25,6 +23,9 @@ final class KeyCommand {
 
         @Mixin
         ClusterOption cluster = new ClusterOption();
+
+        @Mixin
+        KeyWait wait = new KeyWait();
 
         @Option(names = "--reads-only", description = "It may make no updates.")
         boolean readsOnly;
@@ -58,7 +59,7 @@ final class KeyCommand {
                     services == null ? List.of() : services,
                     tables,
                     Output::key);
-            System.err.println(NEXT_STEP);
+            wait.confirm(cluster.open());
         }
     }
 
@@ -86,7 +87,7 @@ final class KeyCommand {
         }
     }
 
-    @Command(name = "revoke", description = "Removes a key.")
+    @Command(name = "revoke", description = "Removes a key, and waits until every node refuses it.")
     static final class Revoke implements Runnable {
         @Parameters(paramLabel = "NAME", description = "The key's name.")
         String name = "";
@@ -94,10 +95,29 @@ final class KeyCommand {
         @Mixin
         ClusterOption cluster = new ClusterOption();
 
+        @Mixin
+        KeyWait wait = new KeyWait();
+
         @Override
         public void run() {
             ClientKeys.revoke(cluster.open(), name);
-            System.err.println(NEXT_STEP);
+            wait.confirm(cluster.open());
+        }
+    }
+
+    @Command(
+            name = "check",
+            description = "Waits until every node has the keys of cluster.toml, or names those that do not.")
+    static final class Check implements Runnable {
+        @Mixin
+        ClusterOption cluster = new ClusterOption();
+
+        @Mixin
+        KeyWait wait = new KeyWait();
+
+        @Override
+        public void run() {
+            System.out.println(wait.check(cluster.open()));
         }
     }
 }

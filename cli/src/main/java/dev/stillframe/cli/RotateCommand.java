@@ -1,7 +1,10 @@
 package dev.stillframe.cli;
 
 import dev.stillframe.cluster.ClientKeys;
+import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.KeyCheck;
 import dev.stillframe.cluster.Rotation;
+import dev.stillframe.cluster.Watch;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,13 +20,14 @@ final class RotateCommand {
     void key(
             @Parameters(paramLabel = "NAME", description = "The key's name.") String name,
             @Option(names = "--finish", description = "End the old key, once no client uses it.") boolean finish,
-            @Mixin ClusterOption cluster) {
+            @Mixin ClusterOption cluster,
+            @Mixin KeyWait wait) {
         if (finish) {
             ClientKeys.finishRotation(cluster.open(), name);
         } else {
             ClientKeys.rotate(cluster.open(), name, Output::key);
         }
-        System.err.println(KeyCommand.NEXT_STEP);
+        wait.confirm(cluster.open());
     }
 
     @Command(name = "certificates", description = "Gives each node a new TLS key, from the same authority.")
@@ -36,17 +40,26 @@ final class RotateCommand {
             @Mixin ClusterOption cluster,
             @Mixin WaitOption wait) {
         if (renamed) {
-            List<String> nodes = Rotation.renamedCertificates(cluster.open());
-            System.out.println(
-                    nodes.isEmpty()
-                            ? "Every certificate in this folder has its names."
-                            : "New certificates for " + String.join(", ", nodes)
-                                    + ". Copy their folders to their hosts, without data.");
+            issueRenamed(cluster.open(), wait.watch(KeyWait.DEFAULT_SECONDS));
             return;
         }
         new Rotation(cluster.open(), wait.watch()).certificates();
         System.out.println("Every node has a new certificate, and refuses the old ones."
                 + " For clients to refuse them too, run `stillframe rotate authority`.");
+    }
+
+    private static void issueRenamed(ClusterFolder folder, Watch watch) {
+        List<String> nodes = Rotation.renamedCertificates(folder);
+        if (nodes.isEmpty()) {
+            System.out.println("Every certificate in this folder has its names.");
+            return;
+        }
+        System.out.println("New certificates for " + String.join(", ", nodes)
+                + ". Copy their folders to their hosts, without data.");
+        List<String> down = KeyCheck.awaitCertificates(folder, nodes, watch);
+        if (!down.isEmpty()) {
+            System.out.println("These are down, and take theirs when they start: " + String.join(", ", down) + ".");
+        }
     }
 
     @Command(name = "authority", description = "Adds a new authority to ca.pem.")

@@ -4,6 +4,7 @@ import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.HalfReshardings;
+import dev.stillframe.cluster.KeyCheck;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.cluster.ShardLoad;
 import dev.stillframe.cluster.UnfinishedRotations;
@@ -28,7 +29,8 @@ final class StatusCommand implements Runnable {
     public void run() {
         ClusterFolder folder = cluster.open();
         try (var admin = new AdminClient(folder)) {
-            List<NodeStatus> nodes = admin.survey(folder.config().members());
+            List<NodeStatus> nodes = KeyCheck.annotate(
+                    folder, admin, admin.survey(folder.config().members()));
             if (nodes.stream().allMatch(node -> node.isDown() || node.isUnknown())) {
                 nodes.forEach(NodeStatus::requireKnown);
                 if (nodes.stream().anyMatch(NodeStatus::isUntrusted)) {

@@ -4,6 +4,7 @@ import static dev.stillframe.server.routes.Heads.get;
 import static dev.stillframe.server.routes.Heads.post;
 
 import dev.stillframe.cluster.ClientKey;
+import dev.stillframe.cluster.KeyReport;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
@@ -74,6 +75,7 @@ public final class Routes implements Function<HttpRequest, Route> {
             case "/v1/openapi.json" -> openApi(head);
             case "/v1/ready" -> get(head, (_, done) -> reports.readiness(done));
             case "/v1/nodes" -> nodes(head);
+            case KeyReport.PATH -> keys(head);
             case "/metrics" -> metrics(head);
             default -> throw notFound(path);
         };
@@ -89,6 +91,11 @@ public final class Routes implements Function<HttpRequest, Route> {
     private Route nodes(HttpRequest head) {
         access.caller(head.headers());
         return get(head, (_, done) -> reports.nodes(access.cluster(), done));
+    }
+
+    private Route keys(HttpRequest head) {
+        boolean admin = access.isAdmin(head.headers());
+        return get(head, (_, done) -> reports.keys(access, admin, done));
     }
 
     private Route metrics(HttpRequest head) {

@@ -1,0 +1,252 @@
+package dev.stillframe.cluster;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Compares the keys that nodes use with those in a cluster's folder. A changed file proves nothing: a node may have a copy
+ * of its own, or be unable to read it. So a change counts as taken only where the node itself says so.
+ */
+public final class KeyCheck {
+    /** The field that {@link #annotate} adds to a node's status. */
+    public static final String DIFFER = "keys_differ";
+
+    private static final ObjectMapper JSON = new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration POLL = Duration.ofMillis(200);
+    private static final int SIDE_BY_SIDE = 128;
+
+    private enum State {
+        TAKEN,
+        DIFFERS,
+        /** It answers, but not this question. */
+        UNKNOWN,
+        UNREACHABLE,
+        /** It has never started, or is stopped and will read this folder. */
+        DORMANT
+    }
+
+    private record Finding(Member member, State state, List<String> remarks) {
+        Finding(Member member, State state, String remark) {
+            this(member, state, List.of(remark));
+        }
+    }
+
+    private KeyCheck() {}
+
+    /**
+     * Waits until every node accepts exactly the client keys of the folder's cluster file, and says so in a sentence.
+     * A cluster that is not running at all has nothing to wait for.
+     *
+     * @throws ClusterException that names each node which has not, and why
+     */
+    public static String awaitClientKeys(ClusterFolder folder, Watch watch) {
+        try (AdminClient admin = clientOf(folder)) {
+            List<Finding> left = await(watch, () -> {
+                // Another command may change the file meanwhile, and nodes then skip to that change.
+                ClusterFolder now = ClusterFolder.open(folder.path());
+                List<Finding> all =
+                        ask(now, admin.with(now.config()), now.config().members());
+                if (all.stream().anyMatch(node -> node.state == State.TAKEN || node.state == State.DIFFERS)) {
+                    Dormancy.noteRunning(now);
+                }
+                return all;
+            });
+            if (left.isEmpty()) {
+                return "Every node has taken the keys of cluster.toml.";
+            }
+            if (left.size() == folder.config().members().size() && areDormant(left)) {
+                return "The cluster is not running. Each node takes the keys when it starts with this cluster.toml: "
+                        + idsOf(left) + ".";
+            }
+            throw new ClusterException("these nodes have not taken the keys of cluster.toml:" + describe(left)
+                    + "\nCopy the file to their hosts, let their user read it, and start those that are down."
+                    + " Then run `stillframe key check`");
+        }
+    }
+
+    /**
+     * Waits until these nodes use the certificates in their folders here. Returns those that are down, as a node is
+     * whose certificate lacks its host.
+     *
+     * @throws ClusterException that names each one which runs with another
+     */
+    public static List<String> awaitCertificates(ClusterFolder folder, List<String> ids, Watch watch) {
+        List<Member> members = ids.stream().map(folder.config()::member).toList();
+        try (AdminClient admin = clientOf(folder)) {
+            List<Finding> left = await(
+                    watch,
+                    () -> admin.survey(members).stream()
+                            .map(node -> certificateOf(folder, node))
+                            .toList());
+            if (!areDormant(left)) {
+                throw new ClusterException(
+                        "these nodes have not taken their new certificates:" + describe(left)
+                                + "\nCopy their folders to their hosts, without data. `stillframe status` names them until then");
+            }
+            return left.stream().map(node -> node.member.id()).toList();
+        }
+    }
+
+    /** Adds a warning to the status of each node whose keys or certificates are not the folder's, and {@link #DIFFER}. */
+    public static List<NodeStatus> annotate(ClusterFolder folder, AdminClient admin, List<NodeStatus> nodes) {
+        List<Member> up = nodes.stream()
+                .filter(node -> !node.isDown())
+                .map(NodeStatus::member)
+                .toList();
+        var findings = ask(folder, admin, up).iterator();
+        long step = nodes.stream().mapToLong(NodeStatus::rotationStep).max().orElse(0);
+        return nodes.stream()
+                .map(node -> node.isDown() ? node : annotate(node, findings.next(), hasOldSecrets(folder, node, step)))
+                .toList();
+    }
+
+    private static NodeStatus annotate(NodeStatus node, Finding finding, boolean oldSecrets) {
+        ObjectNode json = node.json().deepCopy();
+        finding.remarks.forEach(json.withArrayProperty("warnings")::add);
+        if (oldSecrets) {
+            json.withArrayProperty("warnings")
+                    .add(
+                            "it has not taken the latest cluster.key or certificates. Copy its folder to its host, without data");
+        }
+        return new NodeStatus(node.member(), json.put(DIFFER, oldSecrets || finding.state == State.DIFFERS));
+    }
+
+    /** By the other nodes' step of rotation, and by its folder here unless that is older than what the node has. */
+    private static boolean hasOldSecrets(ClusterFolder folder, NodeStatus node, long latestStep) {
+        JsonNode fingerprint = node.json().path("gauges").path("keys_fingerprint");
+        if (fingerprint.isMissingNode() || node.rotationStep() < latestStep) {
+            return !fingerprint.isMissingNode();
+        }
+        NodeFolder here = folder.node(node.member().node());
+        try {
+            return here.generation() == node.member().generation()
+                    && here.rotationStep() >= node.rotationStep()
+                    && here.keysFingerprint() != fingerprint.asLong();
+        } catch (ClusterException _) {
+            return false; // This copy lacks the node's keys, or this user may not read them.
+        }
+    }
+
+    private static Finding certificateOf(ClusterFolder folder, NodeStatus node) {
+        Member member = node.member();
+        if (node.isUnknown() || node.isUntrusted()) {
+            return new Finding(member, State.UNKNOWN, node.warnings());
+        }
+        if (node.isDown()) {
+            return new Finding(member, State.DORMANT, node.warnings());
+        }
+        return node.hasTaken(folder.node(member.node()).keysFingerprint())
+                ? new Finding(member, State.TAKEN, List.of())
+                : new Finding(member, State.DIFFERS, "it still uses other keys than those in its folder here");
+    }
+
+    /** Returns those that have not taken the change, once none is left to wait for or the patience is spent. */
+    private static List<Finding> await(Watch watch, Supplier<List<Finding>> ask) {
+        long startNanos = System.nanoTime();
+        boolean told = false;
+        while (true) {
+            List<Finding> left =
+                    ask.get().stream().filter(node -> node.state != State.TAKEN).toList();
+            long waitedNanos = System.nanoTime() - startNanos;
+            if (areDormant(left)
+                    || waitedNanos >= watch.patience().toNanos()
+                    || Thread.currentThread().isInterrupted()) {
+                return left;
+            }
+            if (!told && waitedNanos > TIMEOUT.toNanos()) {
+                told = true;
+                watch.progress().accept("waiting for " + idsOf(left) + ". Copy the changed files to other hosts now");
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    private static List<Finding> ask(ClusterFolder folder, AdminClient admin, List<Member> members) {
+        return members.stream()
+                .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Member member) -> ask(folder, admin, member)))
+                .toList();
+    }
+
+    private static Finding ask(ClusterFolder folder, AdminClient admin, Member member) {
+        try {
+            HttpResponse<byte[]> response =
+                    admin.send(member.node(), admin.request(member.node(), KeyReport.PATH), TIMEOUT);
+            if (response.statusCode() != 200) {
+                String why =
+                        response.statusCode() == 404 ? "it runs an older release" : "HTTP " + response.statusCode();
+                return new Finding(member, State.UNKNOWN, "it does not say which keys it accepts: " + why);
+            }
+            return compare(folder, member, JSON.readValue(response.body(), KeyReport.class));
+        } catch (ClusterException | IOException e) {
+            return causedBy(e, CertificateException.class)
+                    ? new Finding(member, State.UNKNOWN, ClusterException.reason(e))
+                    : absent(folder, member, causedBy(e, ConnectException.class), ClusterException.reason(e));
+        }
+    }
+
+    private static Finding compare(ClusterFolder folder, Member member, KeyReport report) {
+        ClusterConfig config = folder.config();
+        KeyReport wanted = KeyReport.of(member, config.topology().epoch(), config.clientKeys(), List.of());
+        if (!wanted.publicKey().equals(report.publicKey())) {
+            return absent(folder, member, false, "another node answers at its address");
+        }
+        var remarks = new ArrayList<>(report.differencesFrom(wanted));
+        State state = remarks.isEmpty() ? State.TAKEN : State.DIFFERS;
+        if (state == State.TAKEN && report.epoch() > wanted.epoch()) {
+            state = State.UNKNOWN;
+            remarks.add("it knows of a change of nodes that this cluster.toml lacks");
+        }
+        remarks.addAll(report.problems());
+        return new Finding(member, state, remarks);
+    }
+
+    private static Finding absent(ClusterFolder folder, Member member, boolean refused, String reason) {
+        return new Finding(
+                member, Dormancy.explains(folder, member, refused) ? State.DORMANT : State.UNREACHABLE, reason);
+    }
+
+    private static AdminClient clientOf(ClusterFolder folder) {
+        return Files.isReadable(folder.path().resolve(ClusterFolder.ADMIN_KEY))
+                ? new AdminClient(folder)
+                : new AdminClient(folder, "none");
+    }
+
+    private static boolean causedBy(Throwable failure, Class<?> type) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).anyMatch(type::isInstance);
+    }
+
+    private static boolean areDormant(List<Finding> nodes) {
+        return nodes.stream().allMatch(node -> node.state == State.DORMANT);
+    }
+
+    private static String idsOf(List<Finding> nodes) {
+        return Watch.some(nodes.stream().map(node -> node.member.id()).toList());
+    }
+
+    private static String describe(List<Finding> nodes) {
+        return nodes.stream()
+                .map(node -> "\n  " + node.member.id() + ": " + String.join("; ", node.remarks))
+                .collect(joining());
+    }
+}
