@@ -59,7 +59,9 @@ public final class SimulatedBackup {
     public SimulatedCluster restore(int replicas, long seed) {
         var audit = new ChannelAudit();
         states.values().forEach(block -> audit.add(block.state()));
-        audit.messagesInFlight();
+        if (!audit.disagreeing().isEmpty()) {
+            throw new IllegalStateException("the backup's states are not of one frame: " + audit.disagreeing());
+        }
         var random = new SplittableRandom(seed);
         var restoration = new Restoration(
                 frame, states.values().stream().map(AppliedBlock::header).toList(), random);

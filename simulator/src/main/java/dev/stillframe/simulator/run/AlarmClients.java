@@ -1,12 +1,12 @@
 package dev.stillframe.simulator.run;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
+import static dev.stillframe.simulator.run.JsonCalls.bytesOf;
+
 import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.history.check.Rule;
 import dev.stillframe.history.check.Violation;
@@ -17,8 +17,6 @@ import dev.stillframe.simulator.alarms.Alarms;
 import dev.stillframe.simulator.alarms.Bell.Line;
 import dev.stillframe.simulator.alarms.Bell.Rung;
 import dev.stillframe.simulator.alarms.Desk;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,7 +32,7 @@ import java.util.stream.Stream;
 final class AlarmClients implements Observer {
     private static final byte[] FIRST = ApplicationJar.of(Alarms.class);
     private static final byte[] SECOND = ProbeJars.changed(FIRST, "second-version", _ -> new byte[0]);
-    private static final ObjectMapper JSON = new ObjectMapper();
+
     private static final int KEYS = 6;
     private static final int MOST_WISHES = 400;
     private static final long WAIT_MICROS = 500_000;
@@ -131,7 +129,7 @@ final class AlarmClients implements Observer {
         Request read = Request.read(anyService(), "rung", bytesOf(dice.between(0, KEYS - 1)), null);
         cluster.submit(anyNode(), read, response -> {
             if (response instanceof Answer answer) {
-                Stream.of(resultOf(answer, Rung[].class))
+                Stream.of(JsonCalls.resultOf(answer, Rung[].class))
                         .forEach(run -> seenByMs.putIfAbsent(run.from(), furthestWallMs));
             }
         });
@@ -233,31 +231,7 @@ final class AlarmClients implements Observer {
     }
 
     private <T> T resultOf(Request request, Class<T> type) {
-        Response response = cluster.call(anyNode(), request);
-        for (int waits = 0; waits < MOST_WAITS && !(response instanceof Answer); waits++) {
-            cluster.timeline().runFor(WAIT_MICROS);
-            response = cluster.call(anyNode(), request);
-        }
-        if (!(response instanceof Answer answer)) {
-            throw new AssertionError(request.service() + "." + request.method() + " still gives " + response);
-        }
-        return resultOf(answer, type);
-    }
-
-    private static <T> T resultOf(Answer answer, Class<T> type) {
-        try {
-            return JSON.treeToValue(JSON.readTree(answer.json()).get("result"), type);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static byte[] bytesOf(Object argument) {
-        try {
-            return JSON.writeValueAsBytes(argument);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return JsonCalls.resultOf(cluster, this::anyNode, request, type);
     }
 
     private void every(long meanMicros, Runnable action) {

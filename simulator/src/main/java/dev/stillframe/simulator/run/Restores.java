@@ -118,7 +118,7 @@ final class Restores {
         return restored;
     }
 
-    private static boolean isSettled(Machine leader) {
+    static boolean isSettled(Machine leader) {
         Status status = leader.replica().status();
         return status.gauges().getOrDefault("moving_shards", 0L) == 0
                 && status.warnings().stream()

@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One seed from start to verdict: deploy, a storm of calls and faults, recovery, an audit, and the checker. */
@@ -73,7 +74,11 @@ public final class Run {
     /** @param trace takes a line for each thing that happens, if it is given */
     public static Outcome of(long seed, @Nullable Consumer<String> trace) {
         Run run = new Run(seed, Plan::draw);
-        run.judge(trace, () -> FollowRun.of(seed, run.coverage, trace));
+        run.judge(
+                trace,
+                () -> Stream.of(FollowRun.of(seed, run.coverage, trace), OldDisksRun.of(seed, run.coverage, trace))
+                        .flatMap(List::stream)
+                        .toList());
         if (seed % PARTITIONED_ONE_SEED_IN == 1) {
             Outcome second = partitioned(seed, trace);
             run.violations.addAll(second.violations());
@@ -157,6 +162,7 @@ public final class Run {
                                         leader.replica().status().gauges().get("moving_shards"))
                                 .equals(Optional.of(0L))));
         alarms.map(AlarmClients::audit).ifPresent(violations::addAll);
+        violations.addAll(OldDisksRun.falseAlarms(cluster));
         evolutions.audit();
         clients.audit();
         cluster.await("the last calls to end", () -> recorder.unanswered().isEmpty());

@@ -9,7 +9,7 @@ final class MessageBugs {
                     new PlantedBug(
                             "A message takes over the trial of another",
                             "updates/mail/InboxJob.java",
-                            "trial == null || triedSequence != message.sequence()",
+                            "trial == null || !tried.equals(message.name())",
                             "trial == null"),
                     "DiscardedMessagesTest",
                     "noneGetsTheOutcomeOfAnother"),

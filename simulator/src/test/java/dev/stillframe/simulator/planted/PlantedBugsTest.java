@@ -401,8 +401,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A timer overtakes those that wait for room",
                     "updates/mail/DueTimers.java",
-                    "!held.containsKey(to.shard()) && !offer(cut, timer, to, EMPTY)",
-                    "!offer(cut, timer, to, EMPTY) && !held.containsKey(to.shard())"),
+                    "!held.containsKey(to.shard()) && !offer(cut, timer, to, Channel.Backlog.NONE)",
+                    "!offer(cut, timer, to, Channel.Backlog.NONE) && !held.containsKey(to.shard())"),
             new PlantedBug(
                     "A timer goes before its resharding has sorted it",
                     "updates/mail/TimerJob.java",
@@ -428,6 +428,11 @@ class PlantedBugsTest {
                     "across/message/Acknowledgements.java",
                     "&& owed.element().delivered().stamp() <= ownSeal",
                     ""),
+            new PlantedBug(
+                    "A message is named by its number alone",
+                    "across/message/Courier.java",
+                    "MessageName.drawRun(node.clock().now(), node.host().random())",
+                    "1"),
             new PlantedBug(
                     "A message is sent before it is committed",
                     "across/message/Courier.java",

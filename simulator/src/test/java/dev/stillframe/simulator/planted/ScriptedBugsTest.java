@@ -25,6 +25,7 @@ class ScriptedBugsTest {
                     FeedBugs.ALL,
                     FrameBugs.ALL,
                     GroupBugs.ALL,
+                    HistoryBugs.ALL,
                     MessageBugs.ALL,
                     ReadBugs.ALL,
                     ShardBugs.ALL,

@@ -91,7 +91,10 @@ class LostMajorityTest {
         send(11);
 
         assertThat(fresh(CALLER, "stock.got", "{}")).isEqualTo("[1,4,11]");
-        assertThat(stage.warnings()).isEmpty();
+        assertThat(stage.warnings())
+                .singleElement()
+                .asString()
+                .contains("stock has lost updates", "2 to 3 from orders");
     }
 
     @Test

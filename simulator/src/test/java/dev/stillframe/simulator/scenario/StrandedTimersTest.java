@@ -34,7 +34,7 @@ class StrandedTimersTest {
             @Application(name = "clocks", services = {Clock.class, Box.class}) class Clocks {}
             @Service(name = "clock") class Clock {}
             @Service(name = "box", shards = 2) class Box {
-                static final Table<String, Integer> SEEN = Table.of("seen", String.class, Integer.class);
+                static final Table<String, Integer> SEEN = Table.of("seen", String.class, Integer.class).perShard();
                 public static void tick(Update cx, @ShardKey int number) {
                     int count = cx.get(SEEN, "all").orElse(0);
                     cx.put(SEEN, "all", count + 1);
@@ -72,7 +72,7 @@ class StrandedTimersTest {
         for (int number = 0; number < TIMERS; number++) {
             var letter = new Letter("clock", "tick", argument.toBytes(number), null, new byte[0], null);
             if (number < TIMERS / 2) {
-                channel.post(state, letter, 0, 0, header.stamp());
+                channel.post(state, letter, null, 0, new Channel.Origin(0, header.stamp(), 0));
             } else {
                 new Timer(channel, number, number, 0, letter, OptionalLong.empty(), true, false).store(state);
             }

@@ -23,10 +23,10 @@ public final class Acknowledgements {
         if (last != null
                 && last.delivered().stamp() == stamp
                 && last.delivered().channel().equals(message.channel())
-                && last.delivered().sequence() <= message.sequence()) {
+                && last.delivered().name().equals(message.previous())) {
             owed.removeLast();
         }
-        owed.add(new Owed(message.fromGroup(), new Delivered(message.channel(), message.sequence(), stamp)));
+        owed.add(new Owed(message.fromGroup(), new Delivered(message.channel(), message.name(), stamp)));
     }
 
     /** The same for a message that has come again. One that is young was only sent along with the next. */

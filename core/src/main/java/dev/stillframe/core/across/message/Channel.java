@@ -9,8 +9,15 @@ import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The messages from one shard to another, numbered from 1. It knows the rows that keep them in order at both ends. */
+/**
+ * The messages from one shard to another, numbered from 1. It knows the rows that keep them in order at both ends.
+ *
+ * <p>Either end may go back to an earlier state without knowing. So whatever passes between them goes by {@link MessageName}: a
+ * receiver skips only a name that it has handled, a sender forgets only a name that was acknowledged, and a callback runs
+ * only for a name that its shard has posted and has no outcome of.
+ */
 public record Channel(String from, String to) {
     private static final int PAGE_BYTES = 64 << 10;
 
@@ -20,26 +27,38 @@ public record Channel(String from, String to) {
      * @param sent the last message's number
      * @param pruned the last that is known to be delivered, and so no longer kept
      * @param bytes the size of those that are kept
+     * @param answered the last whose callback has been called
      */
-    public record Backlog(int group, long sent, long pruned, long bytes) {
+    public record Backlog(int group, long sent, long pruned, long bytes, NameSet posted, long answered) {
+        public static final Backlog NONE = new Backlog(0, 0, 0, 0, NameSet.EMPTY, 0);
+
         public long count() {
             return sent - pruned;
         }
 
+        private Backlog keeping(long newSent, long newPruned, long newBytes) {
+            return new Backlog(group, newSent, newPruned, newBytes, posted, answered);
+        }
+
         byte[] toBytes() {
-            return new Encoder()
-                    .varint(group)
-                    .varint(sent)
-                    .varint(pruned)
-                    .varint(bytes)
-                    .toBytes();
+            Encoder out =
+                    new Encoder().varint(group).varint(sent).varint(pruned).varint(bytes);
+            return (posted.hasRuns() || answered > 0 ? posted.write(out.varint(answered)) : out).toBytes();
         }
 
         static Backlog read(byte[] row) {
             Decoder in = new Decoder(row);
-            return new Backlog(in.below(Integer.MAX_VALUE), in.varint(), in.varint(), in.varint());
+            int group = in.below(Integer.MAX_VALUE);
+            long sent = in.varint();
+            long pruned = in.varint();
+            long bytes = in.varint();
+            long answered = in.remaining() > 0 ? in.varint() : 0;
+            return new Backlog(group, sent, pruned, bytes, NameSet.read(in, sent), answered);
         }
     }
+
+    /** What the messages that one block posts have in common. */
+    public record Origin(int group, long stamp, long run) {}
 
     public static Channel read(Decoder in) {
         return new Channel(in.string(), in.string());
@@ -68,17 +87,39 @@ public record Channel(String from, String to) {
 
     public Backlog backlog(Rows state) {
         byte[] row = state.get(key(StateKeys.Space.CHANNELS));
-        return row == null ? new Backlog(0, 0, 0, 0) : Backlog.read(row);
+        return row == null ? Backlog.NONE : Backlog.read(row);
     }
 
-    /** Adds a letter to the sender's state, and returns its number. */
-    public long post(WritableRows state, Letter letter, int toGroup, int fromGroup, long stamp) {
+    /** Adds a letter to the sender's state, and returns its number. {@code request} is the message that it answers. */
+    public long post(WritableRows state, Letter letter, @Nullable MessageName request, int toGroup, Origin origin) {
         Backlog before = backlog(state);
+        var name = new MessageName(origin.run(), before.sent() + 1);
         Encoder message = new Encoder();
-        new Message(this, before.sent() + 1, fromGroup, stamp, letter).write(message);
-        state.put(outgoingKey(before.sent() + 1), message.toBytes());
-        store(state, new Backlog(toGroup, before.sent() + 1, before.pruned(), before.bytes() + message.size()));
-        return before.sent() + 1;
+        new Message(this, name, before.posted().last().run(), request, origin.group(), origin.stamp(), letter)
+                .write(message);
+        state.put(outgoingKey(name.sequence()), message.toBytes());
+        store(
+                state,
+                new Backlog(
+                        toGroup,
+                        name.sequence(),
+                        before.pruned(),
+                        before.bytes() + message.size(),
+                        before.posted().with(name),
+                        before.answered()));
+        return name.sequence();
+    }
+
+    /** Whether the sender keeps this very message, and not only one with its number. */
+    public boolean keeps(Rows state, MessageName name) {
+        byte[] row = state.get(outgoingKey(name.sequence()));
+        return row != null && Message.nameOf(row).equals(name);
+    }
+
+    /** Whether the sender remembers posting a message, and has yet to hear its outcome. Outcomes come in order. */
+    public boolean awaitsOutcomeOf(Rows state, MessageName request) {
+        Backlog backlog = backlog(state);
+        return backlog.posted().has(request) && request.sequence() > backlog.answered();
     }
 
     /** The kept messages after one number and up to another, as they are stored. */
@@ -104,7 +145,7 @@ public record Channel(String from, String to) {
         Backlog backlog = backlog(state);
         state.delete(outgoingKey(sequence));
         if (sequence == backlog.sent()) {
-            store(state, new Backlog(backlog.group(), backlog.pruned(), backlog.pruned(), 0));
+            store(state, backlog.keeping(backlog.pruned(), backlog.pruned(), 0));
         }
     }
 
@@ -128,23 +169,43 @@ public record Channel(String from, String to) {
             state.delete(row.key());
             bytes -= row.value().length;
         }
-        store(state, new Backlog(before.group(), before.sent(), Math.max(before.pruned(), upTo), bytes));
+        store(state, before.keeping(before.sent(), Math.max(before.pruned(), upTo), bytes));
     }
 
-    /** The sender's row once the messages up to a number count as sent and delivered. Those that it kept are deleted. */
-    byte[] skip(WritableRows state, Backlog before, long upTo) {
-        outgoing(state, before.pruned(), before.sent(), Long.MAX_VALUE).forEach(row -> state.delete(row.key()));
-        return new Backlog(before.group(), upTo, upTo, 0).toBytes();
-    }
-
-    /** The number of the last message that the receiver has handled. */
-    public long received(Rows state) {
+    /** The messages that the receiver has handled. */
+    public NameSet received(Rows state) {
         byte[] row = state.get(key(StateKeys.Space.RECEIVED));
-        return row == null ? 0 : new Decoder(row).varint();
+        return row == null ? NameSet.EMPTY : readReceived(row);
     }
 
-    public void markReceived(WritableRows state, long sequence) {
-        state.put(key(StateKeys.Space.RECEIVED), new Encoder().varint(sequence).toBytes());
+    static NameSet readReceived(byte[] row) {
+        Decoder in = new Decoder(row);
+        return NameSet.read(in, in.varint());
+    }
+
+    public void markReceived(WritableRows state, Message message) {
+        NameSet before = received(state);
+        if (before.has(message.name())) {
+            throw new IllegalStateException("message " + message.sequence() + " of " + this + " was handled twice");
+        }
+        Encoder row = new Encoder().varint(message.sequence());
+        state.put(
+                key(StateKeys.Space.RECEIVED),
+                before.with(message.name()).write(row).toBytes());
+        MessageName request = message.request();
+        if (request != null && reversed().awaitsOutcomeOf(state, request)) {
+            Backlog asked = reversed().backlog(state);
+            reversed()
+                    .store(
+                            state,
+                            new Backlog(
+                                    asked.group(),
+                                    asked.sent(),
+                                    asked.pruned(),
+                                    asked.bytes(),
+                                    asked.posted(),
+                                    request.sequence()));
+        }
     }
 
     public Channel reversed() {

@@ -65,6 +65,7 @@ public final class Courier {
     private final Ledger ledger;
     private final Leaders leaders;
     private final Rides rides;
+    private final long run;
     private final SequencedMap<Channel, Progress> busy = new LinkedHashMap<>();
     private final Map<Channel, Delivered> prunable = new LinkedHashMap<>();
     private Homes homes = Homes.NONE;
@@ -75,7 +76,13 @@ public final class Courier {
         this.ledger = ledger;
         this.leaders = leaders;
         this.rides = rides;
+        this.run = MessageName.drawRun(node.clock().now(), node.host().random());
         rearranged();
+    }
+
+    /** What the messages that are posted in this term are named by. */
+    public long run() {
+        return run;
     }
 
     /** Finds its channels anew, and where they lead, since a shard has moved. */
@@ -106,15 +113,17 @@ public final class Courier {
 
     public void receive(Delivered delivered) {
         Progress progress = busy.get(delivered.channel());
-        if (progress == null || delivered.sequence() <= progress.delivered) {
+        if (progress == null
+                || delivered.name().sequence() <= progress.delivered
+                || !delivered.channel().keeps(committed(), delivered.name())) {
             return;
         }
-        progress.delivered = Math.min(delivered.sequence(), progress.posted);
+        progress.delivered = delivered.name().sequence();
         progress.resendAt = node.now() + RESEND_MICROS;
         progress.checkedHeight = 0;
         progress.cause = null;
         progress.heardAt = node.now();
-        prunable.put(delivered.channel(), new Delivered(delivered.channel(), progress.delivered, delivered.stamp()));
+        prunable.put(delivered.channel(), delivered);
     }
 
     public void receive(Stalled stalled) {
@@ -136,7 +145,7 @@ public final class Courier {
     public void drainPrunable(long stamp, BiConsumer<Channel, Long> prune) {
         prunable.values().removeIf(delivered -> {
             if (delivered.stamp() <= stamp) {
-                prune.accept(delivered.channel(), delivered.sequence());
+                prune.accept(delivered.channel(), delivered.name().sequence());
             }
             return delivered.stamp() <= stamp;
         });
@@ -240,10 +249,11 @@ public final class Courier {
         if (removed != null && !removed.dropped()) {
             return 0;
         }
-        long sent = channel.backlog(state).sent();
-        List<Entry> rows = channel.outgoing(state, after, Math.min(sent, upTo), SEND_BYTES);
+        Channel.Backlog backlog = channel.backlog(state);
+        List<Entry> rows = channel.outgoing(state, after, Math.min(backlog.sent(), upTo), SEND_BYTES);
         if (!rows.isEmpty()) {
-            var deliver = new Deliver(rows.stream().map(Entry::value).toList(), sent, removed != null);
+            var deliver = new Deliver(
+                    rows.stream().map(Entry::value).toList(), backlog.pruned(), backlog.sent(), removed != null);
             long bytes = Range.bytesOf(rows);
             sentBytes += bytes;
             rides.send(group, deliver, bytes);

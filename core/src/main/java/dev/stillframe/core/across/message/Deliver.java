@@ -9,12 +9,13 @@ import java.util.List;
 /**
  * Certified messages of one channel, for the receiver's leader. Each is an encoded {@link Message}.
  *
+ * @param pruned the number of the last that the sender no longer keeps, for which the receiver must not wait
  * @param sent the number of the channel's last message
  * @param dropped whether their service has been dropped since they were sent
  */
-public record Deliver(List<byte[]> messages, long sent, boolean dropped) implements LinkMessage {
+public record Deliver(List<byte[]> messages, long pruned, long sent, boolean dropped) implements LinkMessage {
     public static Deliver read(Decoder in) {
-        return new Deliver(in.list(Decoder::bytes), in.varint(), in.bool());
+        return new Deliver(in.list(Decoder::bytes), in.varint(), in.varint(), in.bool());
     }
 
     @Override
@@ -24,6 +25,9 @@ public record Deliver(List<byte[]> messages, long sent, boolean dropped) impleme
 
     @Override
     public void write(Encoder out) {
-        out.list(messages, (message, to) -> to.bytes(message)).varint(sent).bool(dropped);
+        out.list(messages, (message, to) -> to.bytes(message))
+                .varint(pruned)
+                .varint(sent)
+                .bool(dropped);
     }
 }

@@ -5,10 +5,10 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 
-/** The receiver's group has certified the handling of a channel's messages up to a number, by a stamp. */
-public record Delivered(Channel channel, long sequence, long stamp) implements LinkMessage {
+/** The receiver's group has certified the handling of a channel's messages up to one, by a stamp. */
+public record Delivered(Channel channel, MessageName name, long stamp) implements LinkMessage {
     public static Delivered read(Decoder in) {
-        return new Delivered(Channel.read(in), in.varint(), in.i64());
+        return new Delivered(Channel.read(in), MessageName.read(in), in.i64());
     }
 
     @Override
@@ -18,6 +18,6 @@ public record Delivered(Channel channel, long sequence, long stamp) implements L
 
     @Override
     public void write(Encoder out) {
-        channel.write(out).varint(sequence).i64(stamp);
+        name.write(channel.write(out)).i64(stamp);
     }
 }

@@ -5,6 +5,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Code;
@@ -53,7 +54,8 @@ public final class FailedMessages {
      * <p>A handler that rejects a message means to, and may do so all day. So rejections take only half of the room,
      * and cannot make the failures of other queues wait.
      */
-    public static boolean keep(WritableRows state, FailedMessage failed, long roomBytes) {
+    public static boolean keep(WritableRows state, FailedMessage arrived, long roomBytes) {
+        FailedMessage failed = afterThoseKept(state, arrived);
         String shard = failed.message().channel().to();
         boolean rejected = failed.failure().code() == Code.REJECTED;
         byte[] row = failed.toBytes();
@@ -64,6 +66,18 @@ public final class FailedMessages {
             return true;
         }
         return false;
+    }
+
+    /** A sender that has gone back uses numbers again, and no message may take another's row or id. */
+    private static FailedMessage afterThoseKept(Rows state, FailedMessage failed) {
+        Message message = failed.message();
+        List<Entry> later =
+                state.scan(failed.key(), FailedMessage.keyOf(message.channel(), Long.MAX_VALUE), 1, 0, true);
+        if (later.isEmpty()) {
+            return failed;
+        }
+        long last = FailedMessage.read(later.getFirst().value()).message().sequence();
+        return new FailedMessage(message.numbered(last + 1), failed.failure(), failed.stamp());
     }
 
     public static void remove(WritableRows state, FailedMessage failed) {

@@ -2,7 +2,6 @@ package dev.stillframe.core.across.message;
 
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.base.wire.Decoder;
-import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
@@ -78,7 +77,8 @@ public final class MergedQueues {
     /** Follows a resharding, in the block that decides it. Every message to or from the service has been handled. */
     public static void settle(WritableRows state, String service, int before, int after) {
         Predicate<String> covered = shard -> indexOf(service, shard) >= 0 && indexOf(service, shard) < before;
-        // No acknowledgement will come from a shard that is gone.
+        // Only a group that repeats a lost resharding keeps any. No acknowledgement will come from a shard that is
+        // gone.
         sent(state).forEach((channel, backlog) -> {
             if (backlog.count() > 0 && (covered.test(channel.from()) || covered.test(channel.to()))) {
                 channel.prune(state, backlog.sent());
@@ -95,28 +95,14 @@ public final class MergedQueues {
         }
     }
 
-    /** Makes one end of a channel count at least this many messages as done with. {@code heir} keeps a merged shard's count. */
-    public static void raise(WritableRows state, boolean sends, Channel channel, @Nullable String heir, long last) {
-        byte[] key = new Count(sends, channel, new byte[0], heir).key();
-        byte[] row = state.get(key);
-        if (sends) {
-            Channel.Backlog before = row == null ? new Channel.Backlog(0, 0, 0, 0) : Channel.Backlog.read(row);
-            if (before.sent() < last) {
-                state.put(key, channel.skip(state, before, last));
-            }
-        } else if ((row == null ? 0 : new Decoder(row).varint()) < last) {
-            state.put(key, new Encoder().varint(last).toBytes());
-        }
-    }
-
     /** What this group's shards have ever sent on each channel, those that are gone included. */
     public static Map<Channel, Channel.Backlog> sent(Rows state) {
         return byChannel(state, true, Channel.Backlog::read);
     }
 
-    /** How many messages this group's shards have ever handled from each channel, those that are gone included. */
-    public static Map<Channel, Long> received(Rows state) {
-        return byChannel(state, false, row -> new Decoder(row).varint());
+    /** What this group's shards have ever handled from each channel, those that are gone included. */
+    public static Map<Channel, NameSet> received(Rows state) {
+        return byChannel(state, false, Channel::readReceived);
     }
 
     private static <T> Map<Channel, T> byChannel(Rows state, boolean sends, Function<byte[], T> read) {

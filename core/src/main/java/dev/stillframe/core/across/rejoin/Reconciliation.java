@@ -1,7 +1,5 @@
 package dev.stillframe.core.across.rejoin;
 
-import dev.stillframe.core.across.message.Channel;
-import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.across.move.Gathering;
 import dev.stillframe.core.across.move.LostMoves;
 import dev.stillframe.core.across.move.Steps;
@@ -20,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,7 +65,6 @@ final class Reconciliation {
         if (beginResharding(reshardings, gathering) || placeShards() || placeRemoved()) {
             return;
         }
-        raiseCounts();
         if (!catalog.placements().isEmpty()) {
             long ids = all().mapToLong(Ties::ids).max().orElseThrow();
             edit.raiseIds(Tally.leapOfIds(ids, node.host().random()));
@@ -309,27 +305,7 @@ final class Reconciliation {
         return new Obstacle("it waits for the other groups to agree on where " + shard + " lies");
     }
 
-    /** A sender numbers its next message after all that were handled, and a receiver waits for none that is gone. */
-    private void raiseCounts() {
-        Map<Channel, Long> pruned = new LinkedHashMap<>();
-        all().forEach(ties -> ties.pruned().forEach((channel, last) -> pruned.merge(channel, last, Math::max)));
-        Map<Channel, Long> handled = new LinkedHashMap<>(pruned);
-        all().forEach(ties -> ties.received().forEach((channel, last) -> handled.merge(channel, last, Math::max)));
-        Map<String, Integer> removed = homesOfRemoved();
-        handled.forEach((channel, last) -> raise(true, channel, last, removed));
-        pruned.forEach((channel, last) -> raise(false, channel, last, removed));
-    }
-
-    private void raise(boolean sends, Channel channel, long last, Map<String, Integer> removed) {
-        String shard = sends ? channel.from() : channel.to();
-        String keeper =
-                MergedQueues.heirOf(own.homes(), name -> catalog.isShard(name) || removed.containsKey(name), shard);
-        if (catalog.groupOf(keeper, removed.getOrDefault(keeper, Topology.NO_GROUP)) == node.group()) {
-            MergedQueues.raise(edit.state(), sends, channel, keeper.equals(shard) ? null : keeper, last);
-        }
-    }
-
-    /** Where the shards of removed services were first placed. Their messages are still counted. */
+    /** Where the shards of removed services were first placed. */
     private Map<String, Integer> homesOfRemoved() {
         Map<String, Integer> homes = new HashMap<>();
         removed().forEach(service -> {

@@ -1,7 +1,5 @@
 package dev.stillframe.core.across.rejoin;
 
-import dev.stillframe.core.across.message.Channel;
-import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -12,9 +10,7 @@ import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** What a group that is apart asks the others, and what they answer. {@code noticedAt} is its {@link HistoryLoss}'s. */
 public sealed interface RejoinNote extends LinkMessage {
@@ -24,8 +20,6 @@ public sealed interface RejoinNote extends LinkMessage {
      * All in a group's certified state that may have come of another group's lost entries.
      *
      * @param halfDropped those of the removed services whose drop it has yet to finish
-     * @param pruned on each channel from it, the last message that it can no longer send
-     * @param received on each channel to it, the last message that it has handled
      */
     record Ties(
             long noticedAt,
@@ -33,21 +27,16 @@ public sealed interface RejoinNote extends LinkMessage {
             Deployment deployment,
             List<Leftovers.Service> removed,
             List<String> halfDropped,
-            Map<Channel, Long> pruned,
-            Map<Channel, Long> received,
+
             long ids)
             implements RejoinNote {
         static Ties of(long noticedAt, int group, Rows state, long ids) {
-            Map<Channel, Long> pruned = new LinkedHashMap<>();
-            MergedQueues.sent(state).forEach((channel, backlog) -> pruned.put(channel, backlog.pruned()));
             return new Ties(
                     noticedAt,
                     group,
                     Deployment.of(state.get(Deployment.key())),
                     Leftovers.of(state).services(),
                     Condemned.all(state),
-                    pruned,
-                    MergedQueues.received(state),
                     ids);
         }
 
@@ -69,8 +58,6 @@ public sealed interface RejoinNote extends LinkMessage {
                         Deployment.of(in.bytes()),
                         Leftovers.read(in).services(),
                         in.list(Decoder::string),
-                        readCounts(in),
-                        readCounts(in),
                         in.varint());
     }
 
@@ -88,22 +75,9 @@ public sealed interface RejoinNote extends LinkMessage {
                 new Leftovers(List.of(), ties.removed())
                         .write(out.bytes(ties.deployment().toBytes()));
                 out.list(ties.halfDropped(), (service, _) -> out.string(service));
-                writeCounts(ties.pruned(), out);
-                writeCounts(ties.received(), out);
+
                 out.varint(ties.ids());
             }
         }
-    }
-
-    private static Map<Channel, Long> readCounts(Decoder in) {
-        Map<Channel, Long> counts = new LinkedHashMap<>();
-        for (int left = in.count(); left > 0; left--) {
-            counts.put(Channel.read(in), in.varint());
-        }
-        return counts;
-    }
-
-    private static void writeCounts(Map<Channel, Long> counts, Encoder out) {
-        out.list(counts.entrySet(), (count, _) -> count.getKey().write(out).varint(count.getValue()));
     }
 }

@@ -114,7 +114,7 @@ final class Coordinator {
                 reports.values().stream().mapToLong(ReshardNote.Report::sent).sum();
         boolean quiet = sent
                 == reports.values().stream()
-                        .mapToLong(ReshardNote.Report::received)
+                        .mapToLong(ReshardNote.Report::pruned)
                         .sum();
         long after = reports.values().stream()
                 .mapToLong(ReshardNote.Report::stamp)

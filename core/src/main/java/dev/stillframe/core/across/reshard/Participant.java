@@ -1,5 +1,6 @@
 package dev.stillframe.core.across.reshard;
 
+import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.across.message.TimerSorting;
 import dev.stillframe.core.across.move.Bookmark;
@@ -155,19 +156,17 @@ final class Participant {
     void report(Reshard own) {
         Rows state = state();
         boolean frozen = own.phase() == Reshard.Phase.FROZEN || own.phase() == Reshard.Phase.SEALED;
+        List<Channel.Backlog> queues = MergedQueues.sent(state).entrySet().stream()
+                .filter(sent -> own.touches(sent.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
         tell(new ReshardNote.Report(
                 own.plan(),
                 node.group(),
                 own.progress(),
                 frozen ? own.phase() == Reshard.Phase.SEALED : caughtUp,
-                MergedQueues.sent(state).entrySet().stream()
-                        .filter(sent -> own.touches(sent.getKey()))
-                        .mapToLong(sent -> sent.getValue().sent())
-                        .sum(),
-                MergedQueues.received(state).entrySet().stream()
-                        .filter(received -> own.touches(received.getKey()))
-                        .mapToLong(Map.Entry::getValue)
-                        .sum(),
+                queues.stream().mapToLong(Channel.Backlog::sent).sum(),
+                queues.stream().mapToLong(Channel.Backlog::pruned).sum(),
                 own.bookmark().rows(),
                 problem,
                 ledger.certified().stamp()));

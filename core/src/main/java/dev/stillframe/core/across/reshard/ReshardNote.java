@@ -20,6 +20,7 @@ public sealed interface ReshardNote extends LinkMessage {
      *
      * @param ready whether it has copied all but the last moment's changes, or if it is frozen, all
      * @param sent how many messages to or from the service it has ever sent
+     * @param pruned how many of those it knows to have been handled. A receiver's count may be of a lost history
      * @param problem why it cannot go on, if it cannot
      */
     record Report(
@@ -28,7 +29,7 @@ public sealed interface ReshardNote extends LinkMessage {
             long progress,
             boolean ready,
             long sent,
-            long received,
+            long pruned,
             long rows,
             @Nullable String problem,
             long stamp)
@@ -82,7 +83,7 @@ public sealed interface ReshardNote extends LinkMessage {
                         .varint(report.progress())
                         .bool(report.ready());
                 out.varint(report.sent())
-                        .varint(report.received())
+                        .varint(report.pruned())
                         .varint(report.rows())
                         .optionalString(report.problem())
                         .i64(report.stamp());

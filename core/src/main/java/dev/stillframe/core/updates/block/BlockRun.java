@@ -1,7 +1,9 @@
 package dev.stillframe.core.updates.block;
 
+import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Message;
+import dev.stillframe.core.across.message.MessageName;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
@@ -160,6 +162,10 @@ public final class BlockRun {
         return regime;
     }
 
+    public Channel.Origin origin() {
+        return new Channel.Origin(settings.group(), stamp, opening.run());
+    }
+
     public long ids() {
         return ids;
     }
@@ -167,7 +173,12 @@ public final class BlockRun {
     /** All that it has done so far. */
     public Commands commands() {
         return new Commands(
-                opening.format(), opening.proposedStamp(), opening.wallMicros(), opening.keyLifeMicros(), items);
+                opening.format(),
+                opening.proposedStamp(),
+                opening.wallMicros(),
+                opening.keyLifeMicros(),
+                opening.run(),
+                items);
     }
 
     /** Each update's {@link Execution#check}, or 0 if it failed without a run. */
@@ -434,25 +445,26 @@ public final class BlockRun {
 
     private void take(Transaction transaction, List<Effect.Sent> sent) {
         transaction.applyTo(draft);
-        transaction.postings().forEach(posting -> post(posting, sent));
+        transaction.postings().forEach(posting -> post(posting, null, sent));
 
         addedBytes += transaction.addedBytes();
         ids = transaction.ids();
     }
 
     private void acknowledge(Message message, Result result, long maker, List<Effect.Sent> sent) {
-        message.channel().markReceived(draft, message.sequence());
+        message.channel().markReceived(draft, message);
         Letter answer =
                 message.letter().answer(catalog.serviceNameOf(message.channel().to()), result);
         if (answer != null) {
             post(
                     new Transaction.Posting(message.channel().reversed(), message.fromGroup(), answer.madeBy(maker)),
+                    message.name(),
                     sent);
         }
     }
 
-    private void post(Transaction.Posting posting, List<Effect.Sent> sent) {
-        long sequence = posting.channel().post(draft, posting.letter(), posting.group(), settings.group(), stamp);
+    private void post(Transaction.Posting posting, @Nullable MessageName request, List<Effect.Sent> sent) {
+        long sequence = posting.channel().post(draft, posting.letter(), request, posting.group(), origin());
         sent.add(new Effect.Sent(posting.channel(), sequence, posting.letter().method()));
     }
 }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.block;
 
+import dev.stillframe.core.across.message.MessageName;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.Header;
@@ -13,21 +14,27 @@ import java.util.List;
  * @param proposedStamp what the leader asks for. The stamp is at least one more than the last block's
  * @param wallMicros the leader's wall clock at the proposed stamp
  * @param keyLifeMicros the running time after which this block forgets idempotency keys
+ * @param run what the messages that it posts are {@link MessageName named} by
  */
-public record Commands(int format, long proposedStamp, long wallMicros, long keyLifeMicros, List<Item> items) {
+public record Commands(
+        int format, long proposedStamp, long wallMicros, long keyLifeMicros, long run, List<Item> items) {
     /** An entry of consensus's own, which has no bytes, after a block of format 1. */
-    static final Commands NONE = new Commands(1, 0, 0, Long.MAX_VALUE, List.of());
+    static final Commands NONE = new Commands(1, 0, 0, Long.MAX_VALUE, MessageName.NO_RUN, List.of());
 
     public static Commands read(Decoder in) {
-        return new Commands(in.below(Header.FORMAT + 1), in.i64(), in.i64(), in.varint(), in.list(Item::read));
+        int format = in.below(Header.FORMAT + 1);
+        return new Commands(
+                format,
+                in.i64(),
+                in.i64(),
+                in.varint(),
+                format == 1 ? MessageName.NO_RUN : in.i64(),
+                in.list(Item::read));
     }
 
     public Encoder write(Encoder out) {
-        return out.u8(format)
-                .i64(proposedStamp)
-                .i64(wallMicros)
-                .varint(keyLifeMicros)
-                .list(items, Item::write);
+        out.u8(format).i64(proposedStamp).i64(wallMicros).varint(keyLifeMicros);
+        return (format == 1 ? out : out.i64(run)).list(items, Item::write);
     }
 
     public List<Item.Update> updates() {

@@ -113,8 +113,13 @@ public final class BlockBuilder {
         this.fullAt = node.host().monotonicMicros() + FULL_MICROS;
         // A stamp is rounded down to its tick, which each restart by the wall clock would otherwise lose.
         long wallMicros = node.host().wallMicros() - (node.clock().now() - stamp);
-        var opening =
-                new Commands(Header.FORMAT, stamp, wallMicros, node.limits().micros(Limit.IDEMPOTENCY_MS), List.of());
+        var opening = new Commands(
+                Header.FORMAT,
+                stamp,
+                wallMicros,
+                node.limits().micros(Limit.IDEMPOTENCY_MS),
+                leading.courier().run(),
+                List.of());
         this.run = new BlockRun(node.settings(), previous, leading.term(), opening, catalog);
         this.keyRoom = new KeyRoom(node.settings(), run, previous.state());
         int version = node.topology().version();

@@ -29,8 +29,6 @@ final class DueTimers {
     /** Twice what a sender has on its way at once, which keeps a receiver busy. */
     private static final int MOST_QUEUED = 2_048;
 
-    private static final Channel.Backlog EMPTY = new Channel.Backlog(0, 0, 0, 0);
-
     /**
      * An addressee whose timers have been passed over.
      *
@@ -66,7 +64,7 @@ final class DueTimers {
         Map<String, Channel.Backlog> ready = new HashMap<>();
         held.forEach((to, waiting) -> {
             Channel.Backlog backlog = backlogTo(cut, to);
-            Channel.Backlog others = backlog.pruned() >= waiting.turnAfter() ? backlog : EMPTY;
+            Channel.Backlog others = backlog.pruned() >= waiting.turnAfter() ? backlog : Channel.Backlog.NONE;
             if (hasRoom(cut, to, others)) {
                 ready.put(to, others);
             }
@@ -105,7 +103,7 @@ final class DueTimers {
             if (to == null) {
                 return;
             }
-            if (!held.containsKey(to.shard()) && !offer(cut, timer, to, EMPTY)) {
+            if (!held.containsKey(to.shard()) && !offer(cut, timer, to, Channel.Backlog.NONE)) {
                 held.put(
                         to.shard(),
                         new Held(timer.place(), backlogTo(cut, to.shard()).sent()));

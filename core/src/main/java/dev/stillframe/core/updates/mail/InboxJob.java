@@ -4,8 +4,11 @@ import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Deliver;
 import dev.stillframe.core.across.message.FailedMessage;
 import dev.stillframe.core.across.message.FailedMessages;
+import dev.stillframe.core.across.message.LostHistory;
 import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.across.message.Message;
+import dev.stillframe.core.across.message.MessageName;
+import dev.stillframe.core.across.message.NameSet;
 import dev.stillframe.core.across.message.Stalled;
 import dev.stillframe.core.across.message.WaitingQueue;
 import dev.stillframe.core.across.move.Move;
@@ -50,6 +53,10 @@ final class InboxJob implements Job {
     private final Node node;
     private final Channel channel;
     private final Inbox queued;
+
+    /** The first message that the sender keeps, as far as is known. Nothing before it will come. */
+    private MessageName first = MessageName.NONE;
+
     private long lastSent;
     private long droppedUpTo;
 
@@ -67,7 +74,7 @@ final class InboxJob implements Job {
 
     // These are about the next message.
     private @Nullable UpdateAttempt trial;
-    private long triedSequence;
+    private MessageName tried = MessageName.NONE;
     private boolean needsLonger;
     private Rounds.@Nullable Path path;
     private @Nullable String cause;
@@ -101,14 +108,27 @@ final class InboxJob implements Job {
         return channel;
     }
 
-    /** {@code received} is the last message that the log has handled, and {@code inboxes} how many share the room. */
-    void add(Message message, Deliver batch, long received, int inboxes) {
+    /** {@code received} is what the log has handled, and {@code inboxes} how many share the room. */
+    void add(Message message, Deliver batch, NameSet received, int inboxes) {
+        first = message.sequence() == batch.pruned() + 1 ? message.name() : first;
         lastSent = Math.max(lastSent, batch.sent());
         droppedUpTo = Math.max(droppedUpTo, batch.dropped() ? message.sequence() : 0);
         boolean standsBack = cause != null
                 && message.sequence() > Math.max(makesRoom, skippedUpTo)
                 && node.now() < gaveWayAt + inboxes * TURN_MICROS;
-        queued.offer(message, (message.sequence() == received + 1 && !standsBack) || message.sequence() == sought());
+        queued.offer(
+                message, (message.sequence() == nextAfter(received) && !standsBack) || message.sequence() == sought());
+    }
+
+    /** The number of the message to handle next. It is the one after the last, unless either end has gone back. */
+    private long nextAfter(NameSet received) {
+        return received.has(first) ? received.last().sequence() + 1 : first.sequence();
+    }
+
+    /** A message with the right number may be of a history that its sender has lost, or follow one that has yet to arrive. */
+    private boolean isInTurn(Message message, NameSet received) {
+        return !received.has(message.name())
+                && (message.previous().equals(received.last()) || message.name().equals(first));
     }
 
     /** The message that a search for one that makes room has come to, or 0. */
@@ -126,7 +146,7 @@ final class InboxJob implements Job {
     Stalled stalled() {
         return cause == null
                 ? null
-                : new Stalled(channel, triedSequence, cause, search == null ? 0 : search.searchedUpTo());
+                : new Stalled(channel, tried.sequence(), cause, search == null ? 0 : search.searchedUpTo());
     }
 
     /** Says so if the next message has been refused for long. */
@@ -142,7 +162,7 @@ final class InboxJob implements Job {
             return 0;
         }
         skippedUpTo = lastSent;
-        return lastSent - triedSequence + 1;
+        return lastSent - tried.sequence() + 1;
     }
 
     @Override
@@ -190,10 +210,10 @@ final class InboxJob implements Job {
             // The sender hears where the shard has gone, and sends them there.
             return elsewhere;
         }
-        long next = channel.received(cut.run().state()) + 1;
+        long next = nextAfter(channel.received(cut.run().state()));
         queued.removeBefore(next);
         queued.trimAfter(Math.max(next, sought()));
-        if (triedSequence != next) {
+        if (tried.sequence() != next) {
             cause = null;
             search = null;
         }
@@ -205,9 +225,15 @@ final class InboxJob implements Job {
             giveWay(next);
         }
         for (Message message; (message = queued.get(next)) != null; next++) {
+            NameSet received = channel.received(cut.run().state());
+            if (!isInTurn(message, received)) {
+                // The sender repeats whatever is still its own.
+                return true;
+            }
             if (cut.isFull() || node.now() < retryAt || !handle(cut, message)) {
                 return false;
             }
+            LostHistory.note(cut.writes(), received.last(), message, cut.stamp());
             queued.remove(next);
             handledAt = cut.stamp();
             path = null;
@@ -239,19 +265,23 @@ final class InboxJob implements Job {
     }
 
     private boolean handle(BlockBuilder cut, Message message) {
-        if (triedSequence != message.sequence()) {
+        if (!tried.equals(message.name())) {
             needsLonger = false;
             path = null;
         }
         // A block that is discarded can make an earlier message the next again, and a trial is of one message only.
-        if (trial == null || triedSequence != message.sequence()) {
+        if (trial == null || !tried.equals(message.name())) {
             trial = trialOf(
                             leading,
                             message,
                             (needsLonger ? 2 : 1) * node.limits().micros(Limit.MAX_DEADLINE_MS))
                     .retracing(path);
             path = null;
-            triedSequence = message.sequence();
+            tried = message.name();
+        }
+        MessageName request = message.request();
+        if (request != null && !channel.reversed().awaitsOutcomeOf(cut.run().state(), request)) {
+            return fail(cut, message, strayOutcome());
         }
         Failure hold =
                 leading.quarantine().holdOf(Task.subjectOf(message), cut.run().catalog());
@@ -281,6 +311,14 @@ final class InboxJob implements Job {
     /** Each round of calls takes a block, so no more fit in a handler's time, however idle the cluster is. */
     private long mostRounds() {
         return node.limits().micros(Limit.MAX_DEADLINE_MS) / node.settings().blockIntervalMicros();
+    }
+
+    private Failure strayOutcome() {
+        return new Failure(
+                Code.CONFLICT,
+                "the callback was not called, since " + channel.to()
+                        + " has had this message's outcome already, or does "
+                        + "not remember sending it. Its group or that of " + channel.from() + " has lost updates");
     }
 
     private Failure tooManyRounds(Message message) {

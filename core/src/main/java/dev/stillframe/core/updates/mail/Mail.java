@@ -5,11 +5,14 @@ import dev.stillframe.core.across.message.Deliver;
 import dev.stillframe.core.across.message.Delivered;
 import dev.stillframe.core.across.message.FailedMessages;
 import dev.stillframe.core.across.message.Letter;
+import dev.stillframe.core.across.message.LostHistory;
 import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.across.message.MessageListing;
+import dev.stillframe.core.across.message.NameSet;
 import dev.stillframe.core.across.message.Stalled;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.message.WaitingQueue;
+import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
@@ -79,7 +82,7 @@ public final class Mail {
     static void post(LeaderContext leading, BlockBuilder cut, Channel channel, int toGroup, Letter letter) {
         cut.want();
         long sequence =
-                channel.post(cut.writes(), letter, toGroup, leading.node().group(), cut.stamp());
+                channel.post(cut.writes(), letter, null, toGroup, cut.run().origin());
         cut.whenLogged(() -> leading.courier().posted(channel, sequence));
     }
 
@@ -98,8 +101,8 @@ public final class Mail {
     private void take(int fromGroup, Deliver deliver) {
         for (byte[] encoded : deliver.messages()) {
             Message message = Message.read(new Decoder(encoded)).nowIn(fromGroup);
-            long received = message.channel().received(ledger.tip().state());
-            if (message.sequence() <= received) {
+            NameSet received = message.channel().received(ledger.tip().state());
+            if (received.has(message.name())) {
                 leading.acknowledgements().repeated(message, ledger.tip().stamp());
                 continue;
             }
@@ -114,8 +117,8 @@ public final class Mail {
 
     public void receive(Delivered delivered) {
         leading.courier().receive(delivered);
-        if (timersAreDue && !pruning) {
-            // They may wait for room in that queue, which only a block can make.
+        if (!pruning && (timersAreDue || Reshard.of(ledger.tip().state()) != null)) {
+            // Timers may wait for room in that queue, and a resharding for its end. Only a block can give either.
             pruning = true;
             starter.accept(new StepJob(delivered.stamp() - 1, _ -> {}, () -> pruning = false));
         }
@@ -199,6 +202,8 @@ public final class Mail {
     public Stream<String> warnings() {
         FailedMessages.Totals failed = FailedMessages.totals(ledger.certified().state());
         List<String> warnings = new ArrayList<>();
+        LostHistory.warnings(ledger.certified().state(), ledger.certified().stamp())
+                .forEach(warnings::add);
         if (failed.count() > 0) {
             warnings.add("it keeps " + failed.count() + " failed " + (failed.count() == 1 ? "message" : "messages")
                     + ": see `stillframe messages list`, and retry or drop them");

@@ -18,7 +18,12 @@ class ChannelTest {
 
     ChannelTest() {
         for (int i = 0; i < MESSAGES; i++) {
-            channel.post(state, new Letter("front", "m" + i, new byte[100], null, new byte[0], null), 1, 0, 0);
+            channel.post(
+                    state,
+                    new Letter("front", "m" + i, new byte[100], null, new byte[0], null),
+                    null,
+                    1,
+                    new Channel.Origin(0, 0, 1));
         }
     }
 
@@ -50,7 +55,9 @@ class ChannelTest {
             channel.takeBack(state, sequence);
         }
 
-        assertThat(channel.backlog(state)).isEqualTo(new Channel.Backlog(1, 0, 0, 0));
+        assertThat(channel.backlog(state))
+                .extracting(Channel.Backlog::sent, Channel.Backlog::pruned, Channel.Backlog::bytes)
+                .containsOnly(0L);
         assertThat(channel.outgoing(state, 0, MESSAGES, Long.MAX_VALUE)).isEmpty();
     }
 }

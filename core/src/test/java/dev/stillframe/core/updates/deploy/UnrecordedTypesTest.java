@@ -219,7 +219,13 @@ class UnrecordedTypesTest {
         state.put(Deployment.key(), Deployment.of(null).with(writer.release()).toBytes());
         PastReleases.retireFor(state, bare.release());
         byte[] cents = shardOf(writer).service().method("pay").argument().toBytes(500);
-        new Channel("bank", "bank").post(state, new Letter("bank", "pay", cents, null, new byte[0], null), 0, 0, 0);
+        new Channel("bank", "bank")
+                .post(
+                        state,
+                        new Letter("bank", "pay", cents, null, new byte[0], null),
+                        null,
+                        0,
+                        new Channel.Origin(0, 0, 0));
 
         var reread = new Reread(state, bare, placementOf(jarOf("int id", "Double")), Limits.DEFAULTS);
 

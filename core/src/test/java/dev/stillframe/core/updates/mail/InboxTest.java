@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Message;
+import dev.stillframe.core.across.message.MessageName;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
@@ -28,7 +29,9 @@ class InboxTest {
         var settings = new Settings(new Topology(1, 1), 0, Limits.DEFAULTS, new byte[1], new byte[1], 256 << 20);
         var inbox = new Inbox(new InboxRoom(settings));
         for (int sequence = 1; sequence <= 100; sequence++) {
-            inbox.offer(new Message(new Channel("desk", "bills"), sequence, 0, 0, letter), sequence == 1);
+            inbox.offer(
+                    new Message(new Channel("desk", "bills"), new MessageName(1, sequence), 1, null, 0, 0, letter),
+                    sequence == 1);
         }
         return LongStream.rangeClosed(1, 100)
                 .filter(each -> inbox.get(each) != null)

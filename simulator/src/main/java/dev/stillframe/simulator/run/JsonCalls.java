@@ -1,0 +1,48 @@
+package dev.stillframe.simulator.run;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.simulator.SimulatedCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.IntSupplier;
+
+/** Calls whose arguments and results are an application's own records. */
+final class JsonCalls {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final long WAIT_MICROS = 500_000;
+    private static final int MOST_WAITS = 40;
+
+    private JsonCalls() {}
+
+    /** For a cluster whose faults have ended. It asks one node after another until it is answered. */
+    static <T> T resultOf(SimulatedCluster cluster, IntSupplier nodes, Request request, Class<T> type) {
+        Response response = cluster.call(nodes.getAsInt(), request);
+        for (int waits = 0; waits < MOST_WAITS && !(response instanceof Answer); waits++) {
+            cluster.timeline().runFor(WAIT_MICROS);
+            response = cluster.call(nodes.getAsInt(), request);
+        }
+        if (!(response instanceof Answer answer)) {
+            throw new AssertionError(request.service() + "." + request.method() + " still gives " + response);
+        }
+        return resultOf(answer, type);
+    }
+
+    static <T> T resultOf(Answer answer, Class<T> type) {
+        try {
+            return JSON.treeToValue(JSON.readTree(answer.json()).get("result"), type);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static byte[] bytesOf(Object argument) {
+        try {
+            return JSON.writeValueAsBytes(argument);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
