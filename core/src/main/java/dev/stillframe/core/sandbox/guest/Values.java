@@ -77,6 +77,18 @@ public final class Values {
         return hash;
     }
 
+    /**
+     * The hash by which a table keeps a key. It differs between JVMs only if the key holds something that has nothing but its
+     * identity, for which {@link #hash} would make all keys collide.
+     */
+    static int hashOfKey(Object key) {
+        return key instanceof Composite ? key.hashCode() : hash(key, true);
+    }
+
+    static boolean hashesByIdentity(Object key) {
+        return !(key instanceof Composite) && !HAS_HASH.get(key.getClass());
+    }
+
     public static String toString(Object receiver) {
         return text(Objects.requireNonNull(receiver));
     }
@@ -165,6 +177,10 @@ public final class Values {
 
     /** Follows the JDK's contracts for collections. An object that has only its identity hashes to 0. */
     private static int hash(@Nullable Object value) {
+        return hash(value, false);
+    }
+
+    private static int hash(@Nullable Object value, boolean identities) {
         if (value == null) {
             return 0;
         } else if (value instanceof Enum<?> constant) {
@@ -172,16 +188,16 @@ public final class Values {
         } else if (isPlain(value) || (isOurs(value) && HAS_HASH.get(value.getClass()))) {
             return value.hashCode();
         } else if (value instanceof Map.Entry<?, ?> entry) {
-            return hash(entry.getKey()) ^ hash(entry.getValue());
+            return hash(entry.getKey(), identities) ^ hash(entry.getValue(), identities);
         }
         Iterable<?> parts = HAS_HASH.get(value.getClass()) ? parts(value) : null;
         if (parts == null) {
-            return 0;
+            return identities ? value.hashCode() : 0;
         }
         boolean unordered = value instanceof Set || value instanceof Map || value instanceof Optional;
         int hash = unordered ? 0 : 1;
         for (Object part : parts) {
-            hash = (unordered ? hash : 31 * hash) + hash(part);
+            hash = (unordered ? hash : 31 * hash) + hash(part, identities);
         }
         return hash;
     }
