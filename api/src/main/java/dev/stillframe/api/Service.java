@@ -20,7 +20,7 @@ public @interface Service {
     /**
      * Promises that the application is right with any number of this service's shards, also if that changes between two calls.
      * It then stores no shard's number, and takes none for granted. Resharding asks for this only if the application calls
-     * {@code shard}, {@code shards}, {@code shardOf}, {@code askShard} or {@code sendToShard}.
+     * {@code cx.shard()}, or names this service in {@code shards}, {@code shardOf}, {@code askShard} or {@code sendToShard}.
      */
     boolean reshardable() default false;
 }

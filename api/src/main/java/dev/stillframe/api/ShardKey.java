@@ -8,7 +8,7 @@ import java.lang.annotation.Target;
 
 /**
  * Marks what picks the shard: a component of the argument's record, or the argument itself. A read with a null key may
- * run on any shard.
+ * run on any shard. A constructor may check the key, but a client's call is refused if it changes it.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An ordered map in a service's state. Declare it in a {@code static final} field of the service. In a sharded service,
- * say whose its rows are with {@link #shardedByKey}, {@link #shardedBy} or {@link #perShard}. Otherwise nothing checks
- * where they are put, and the service cannot be resharded.
+ * say whose its rows are with {@link #shardedByKey}, {@link #shardedBy} or {@link #perShard}. Otherwise the jar is not
+ * deployed.
  */
 public final class Table<K, V> {
     private final String name;
@@ -30,7 +30,7 @@ public final class Table<K, V> {
 
     /**
      * The table, with each row's key as its {@link ShardKey}. An update with a shard key may then put only that key's row,
-     * and one with none only the rows of its shard.
+     * and one with none only the rows of its shard. A call that its shard key has routed fails if it looks for another shard's row.
      */
     public Table<K, V> shardedByKey() {
         return declaring("", false);
@@ -45,8 +45,8 @@ public final class Table<K, V> {
     }
 
     /**
-     * The table, as one that each shard keeps for itself, such as a counter or an index of its other rows. Any update may
-     * write it, and the service cannot be resharded while it has rows.
+     * The table, as one that each shard keeps for itself, such as a counter or an index of its other rows. A row stays where it is put,
+     * and any call there may read or write it. The service cannot be resharded while it has rows.
      */
     public Table<K, V> perShard() {
         return declaring(null, true);

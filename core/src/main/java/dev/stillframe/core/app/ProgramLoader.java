@@ -99,14 +99,13 @@ final class ProgramLoader {
         var services = new LinkedHashMap<Class<?>, ServiceType>();
         int slot = 0;
         for (Declaration declaration : declared) {
-            var service = new ServiceType(
-                    program,
-                    declaration.name(),
-                    declaration.shards(),
-                    slot,
-                    declaration.type().getAnnotation(Service.class).reshardable());
+            Class<?> type = declaration.type();
+            List<String> boundBy = type.getAnnotation(Service.class).reshardable()
+                    ? List.of()
+                    : sandbox.apiCalls().numbersOfShardsOf(type);
+            var service = new ServiceType(program, declaration.name(), declaration.shards(), slot, boundBy);
             service.define(methods(declaration, service), tables(declaration, service));
-            services.put(declaration.type(), service);
+            services.put(type, service);
             slot += service.shards();
         }
         endStage();

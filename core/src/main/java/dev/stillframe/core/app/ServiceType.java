@@ -16,19 +16,22 @@ public final class ServiceType {
     private final String name;
     private final int shards;
     private final int firstSlot;
-    private final boolean reshardable;
+
+    /** The calls that may depend on the numbers of its shards, unless it says that none does. */
+    private final List<String> boundBy;
+
     private final long salt;
     private final Map<String, ServiceMethod> methodsByName = new HashMap<>();
     private List<ServiceMethod> methods = List.of();
     private List<TableType> tables = List.of();
     private TableType[] searched = {};
 
-    ServiceType(Program program, String name, int shards, int firstSlot, boolean reshardable) {
+    ServiceType(Program program, String name, int shards, int firstSlot, List<String> boundBy) {
         this.program = program;
         this.name = name;
         this.shards = shards;
         this.firstSlot = firstSlot;
-        this.reshardable = reshardable;
+        this.boundBy = boundBy;
         // Without it, equal keys of services with equal shard counts would always land on the same numbers.
         this.salt = name.hashCode() * GOLDEN_RATIO;
     }
@@ -56,12 +59,11 @@ public final class ServiceType {
 
     /** Why its number of shards must stay as it is declared, and what to do about that. Null if it may change. */
     public @Nullable String whyNotResharded() {
-        List<String> uses = program.apiCalls().shardNumbers();
-        return reshardable || uses.isEmpty()
+        return boundBy.isEmpty()
                 ? null
-                : "its application uses the numbers of shards: "
-                        + String.join(", ", uses.subList(0, Math.min(uses.size(), USES_SHOWN)))
-                        + ". If all such code is right with any number of " + name + "'s shards, say so with"
+                : "this code may depend on their numbers: "
+                        + String.join(", ", boundBy.subList(0, Math.min(boundBy.size(), USES_SHOWN)))
+                        + ". If it is right with any number of " + name + "'s shards, say so with"
                         + " @Service(reshardable = true). Otherwise find shards by @ShardKey or askAll";
     }
 

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A service must say that it can be resharded if any code of its application uses the numbers of shards. */
+/** A service must say that it can be resharded if any code of its application may use the numbers of its shards. */
 class ReshardableTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -17,6 +17,8 @@ class ReshardableTest {
             shardOf     | new Object() { int of() { return cx.shardOf(Prices.class, 1); } }.of();
             askShard    | cx.askShard(0, Prices::price, 1);
             sendToShard | cx.sendToShard(0, Prices::raise, 1);
+            shards      | Class<?> any = Front.class; cx.shards(any);
+            shardOf     | cx.shardOf(cx.newId() > 0 ? Front.class : Prices.class, Front.class);
             """)
     void eachUseCountsWhereverItStands(String call, String code) throws InvalidApplication {
         assertThat(prices("", code).whyNotResharded()).contains(call + " at ", "reshardable = true");
@@ -29,6 +31,14 @@ class ReshardableTest {
 
         assertThat(prices("", code).whyNotResharded()).isNull();
         assertThat(prices("", code).mayMisplaceTimerIds(false)).isFalse();
+    }
+
+    @Test
+    void aCallThatNamesAnotherServiceBindsOnlyThat() throws InvalidApplication {
+        String code =
+                "cx.sendToShard(cx.shardOf(Front.class, cx.newId() > 0 ? 1 : 2) % cx.shards(Front.class), Front::idle, 1);";
+
+        assertThat(prices("", code).whyNotResharded()).isNull();
     }
 
     @Test
@@ -48,6 +58,7 @@ class ReshardableTest {
                 }
                 @Service(name = "front") class Front {
                     @Exposed public static void run(Update cx) { %s }
+                    public static void idle(Update cx, int unused) {}
                 }
                 """.formatted(declaration, code));
         return Objects.requireNonNull(Program.load(jar, 1).service("prices"));
