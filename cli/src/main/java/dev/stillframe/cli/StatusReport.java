@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.cluster.Changes;
 import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.KeyCheck;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.core.base.cluster.Topology;
@@ -42,6 +43,7 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
             node.json().forEachEntry(entry::set);
             entry.remove("services");
         }
+        withOtherKeys().forEach(report.putArray("nodes_with_other_keys")::add);
         services().forEach(report.putObject("services")::put);
         applications().forEach(report.putObject("applications")::put);
         return report;
@@ -101,12 +103,23 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
             lines.add("`stillframe backup --final` has stopped this cluster. If it has not finished, run it again. Then"
                     + " go on with `stillframe restore`.");
         }
+        if (!withOtherKeys().isEmpty()) {
+            lines.add("These nodes use other keys than this folder has: " + String.join(", ", withOtherKeys())
+                    + ". Copy the latest cluster.toml and their folders to their hosts, and let their user read them.");
+        }
         if (nodes.stream().anyMatch(node -> node.epoch() > topology.epoch())) {
             lines.add("This cluster.toml is out of date: the cluster has changed since. Get the latest copy.");
         } else if (!config.changes().unfinished().isEmpty()) {
             lines.add(Changes.adviceToRepeat(config.changes().unfinished()));
         }
         return lines;
+    }
+
+    private List<String> withOtherKeys() {
+        return nodes.stream()
+                .filter(node -> node.json().path(KeyCheck.DIFFER).asBoolean())
+                .map(node -> node.member().id())
+                .toList();
     }
 
     private List<NodeStatus> nodesOf(int group) {
@@ -176,6 +189,9 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
         }
         if (replicas.stream().anyMatch(NodeStatus::hasTroubledMessages)) {
             return "degraded: messages wait or have failed; " + counts;
+        }
+        if (!withOtherKeys().isEmpty()) {
+            return "degraded: not every node has taken the keys; " + counts; // Any node takes calls for any group.
         }
         return (ready == replicas.size() ? "healthy: " : "degraded: ") + counts;
     }

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -49,8 +48,7 @@ final class Epochs implements AutoCloseable {
 
     private static FileChannel lock(ClusterFolder folder) {
         try {
-            var file =
-                    FileChannel.open(folder.path().resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            var file = Ownership.openLock(folder.path().resolve(LOCK));
             if (file.tryLock() == null) {
                 file.close();
                 throw new OverlappingFileLockException();

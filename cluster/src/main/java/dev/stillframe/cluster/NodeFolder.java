@@ -61,6 +61,7 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
                 Replica.format(data);
             }
             Identity.issue(this, data);
+            Ownership.inherit(data());
         } catch (IOException e) {
             throw ClusterException.of("cannot write " + data(), e);
         }

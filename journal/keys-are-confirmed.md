@@ -1,0 +1,40 @@
+# A change of keys counts once the nodes have taken it
+
+## The problem
+
+`key revoke` edited `cluster.toml` and exited with 0. Nothing checked that any node read the result. Bugs
+[500](bug-500-revoked-key-kept-working.md) and [501](bug-501-revoke-deleted-neighbour.md) showed two ways in which that went wrong. A copy that
+never reached a host, or a file that a node could not parse, gave the same silent result.
+
+## The rules
+
+1. **A node owns the fact of which keys it accepts.** `KeyCheck` asks each one, and a command succeeds only if every answer matches the file.
+   `status` makes the same comparison. The commands keep no state of their own, so after a crash `key check` gives the same verdict.
+2. **A rewrite changes a file's text and nothing else.** `TextFile` is the one writer. After a crash it reads as the old text or the new.
+3. **An edit changes only the entries that differ.** `TomlEdit` makes each step in the text and in the parsed values, and refuses a text
+   that does not parse to those values.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| How to ask | A gauge in the admin's status | It needs the admin key, which may be the key that is changing |
+| | `GET /v1/keys`, with no key needed for the fingerprint | Chosen. The fingerprint is a hash of hashes of 256-bit keys. Names and problems go only to the admin key |
+| Other hosts | Send the keys to the nodes, or replicate them | A second source beside the file, and a node that is down still misses them. Not built |
+| | Name the nodes whose copy differs | Chosen. An old file still brings a key back on its node, and `status` then says so |
+| No node answers | Always fail | Keys could not be prepared before the first start |
+| | Always succeed | An operator who is cut off would believe a revocation |
+| | Succeed if the folder shows that the cluster never began, or that all its nodes run from it on loopback and none listens | Chosen, in `Dormancy` |
+| Hard links | Rename a draft | It cuts the link, so a node that reads the other name keeps the revoked key |
+| | Write in place | A loss of power can tear the file |
+| | Write in place, with both texts in a file beside it | Chosen, only where a rename would lose something. A reader takes the new text only if the file is a mixture of the two, so a later edit or copy stands |
+| TOML | Write the whole file from its values | It loses comments and order |
+| | Search for the hash with a pattern | That was bug 501 |
+| | Find the entries' places with a scanner, and check by parsing | Chosen. Jackson's parser gives no positions |
+
+## Limits
+
+- A copy of the folder from which nothing has ever reached a node looks like one that was never started. If every node is out of its reach, a key
+  command there succeeds. It says that the cluster is not running, and names the nodes.
+- After a loss of power in the middle of a write in place, only the name that the command used has the copy beside it.
+- The simulator has no files and no commands, so these rules are tested on real processes.
