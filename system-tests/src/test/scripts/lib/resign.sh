@@ -1,4 +1,5 @@
 # resign ANSWER NODE=KEY_FILE...: prints a proven answer of one group, with a certificate of only these keys. The first also signs as the answering node.
+# With EPOCH the certificate names that epoch in the place of its own, and with EPOCH=-1 the proof has format 2, which names none.
 resign() {
   cat >"$WORK/Resign.java" <<'J'
 import com.fasterxml.jackson.databind.*; import com.fasterxml.jackson.databind.node.*;
@@ -17,16 +18,20 @@ public class Resign {
     ObjectNode proof = answer.withObject("/proof"), group = answer.withObject("/proof/groups/0");
     byte[] cluster = proof.get("cluster").binaryValue();
     var shown = new Extract(group.get("height").asLong(), group.get("rows").binaryValue());
+    long epoch = System.getenv("EPOCH") == null ? group.get("epoch").asLong() : Long.parseLong(System.getenv("EPOCH"));
+    int format = epoch == Evidence.NO_EPOCH ? 2 : Proof.FORMAT;
+    proof.put("format", format);
+    if (format == 2) group.remove("epoch"); else group.put("epoch", epoch);
     var certificate = new ArrayList<Signature>();
     ArrayNode listed = group.putArray("certificate");
     for (String signer : List.of(args).subList(1, args.length)) {
-      certificate.add(new Signature(node(signer), sign(signer, Signature.statement(2, cluster, 0, shown.digest(answer.get("frame").asLong())))));
+      certificate.add(new Signature(node(signer), sign(signer, Signature.statement(format, cluster, 0, epoch, shown.digest(answer.get("frame").asLong())))));
       listed.addObject().put("node", signer.substring(0, 5)).put("signature", certificate.getLast().bytes());
     }
     JsonNode call = proof.get("call");
-    var whole = new Proof(2, cluster, node(args[1]),
+    var whole = new Proof(format, cluster, node(args[1]),
         new Proof.Call(call.get("service").asText(), call.get("method").asText(), call.get("argument").asText(), call.get("caller").asText()),
-        List.of(new Evidence(0, shown, certificate)));
+        List.of(new Evidence(0, epoch, shown, certificate)));
     proof.put("node", args[1].substring(0, 5)).put("signature", sign(args[1], whole.statement(answer.get("frame").asLong(), answer.get("token").asText())));
     System.out.println(answer);
   }

@@ -24,13 +24,15 @@ import java.util.function.Function;
 /** Sends the clients' calls, and keeps each with its reply. */
 final class Recorder {
     private final SimulatedCluster cluster;
+    private final CertificateWatch certificates;
     private final List<Operation> operations = new ArrayList<>();
     private final Map<Integer, Call> unanswered = new LinkedHashMap<>();
     private int calls;
     private int provenEvery = Integer.MAX_VALUE;
 
-    Recorder(SimulatedCluster cluster) {
+    Recorder(SimulatedCluster cluster, CertificateWatch certificates) {
         this.cluster = cluster;
+        this.certificates = certificates;
     }
 
     /** From now on one call in this many asks for a proof, if it is a read. */
@@ -48,11 +50,15 @@ final class Recorder {
         long sentMicros = cluster.timeline().nowMicros();
         Call call = plain.withProof(!plain.argument().updates() && (id + 1) % provenEvery == 0);
         unanswered.put(id, call);
+        certificates.noteEpoch();
         cluster.trace().note(() -> "call " + id + " is " + call);
         cluster.submit(machine.node(), request(call), response -> {
             Operation operation =
                     new Operation(call, new Span(sentMicros, cluster.timeline().nowMicros()), reply(response));
             cluster.trace().note(() -> "call " + id + " gets " + operation.reply());
+            if (call.proof() && response instanceof Answer proven) {
+                certificates.check(proven);
+            }
             unanswered.remove(id);
             operations.add(operation);
             done.accept(operation);

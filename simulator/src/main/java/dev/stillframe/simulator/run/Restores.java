@@ -73,6 +73,9 @@ final class Restores {
             takeIds(second, "the second restore");
             restore(later, "a restore of the second restore");
         }
+        if (dice.chance(0.5)) {
+            new FinalBackups(original, coverage, violations, dice).run(() -> sourcesOf(original));
+        }
     }
 
     private void backUpLater() {

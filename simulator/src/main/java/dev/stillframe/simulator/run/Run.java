@@ -59,7 +59,7 @@ public final class Run {
         plan = plans.apply(dice.split());
         cluster = new SimulatedCluster(
                 plan.topology(), plan.limits(), plan.heapBytes(), dice.random().nextLong());
-        recorder = new Recorder(cluster);
+        recorder = new Recorder(cluster, new CertificateWatch(cluster, coverage, violations::add));
         evolutions = new Evolutions(cluster, coverage, seed, violations::add);
         reshardings = new Reshardings(cluster, coverage, seed, violations::add);
         cluster.observe(new Observer() {

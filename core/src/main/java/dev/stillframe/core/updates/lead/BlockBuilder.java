@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.lead;
 
+import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
@@ -93,6 +94,7 @@ public final class BlockBuilder {
     private boolean closed;
     private boolean turnsWaived;
     private boolean reshardKnown;
+    private @Nullable Boolean stopped;
     private @Nullable Reshard reshard;
     private @Nullable List<ReceiptTable> shelves;
     private @Nullable Product product;
@@ -238,6 +240,14 @@ public final class BlockBuilder {
         return reshard;
     }
 
+    /** Whether the group has stopped for a final backup. Like {@link #reshard}, it is for updates. */
+    public boolean isStopped() {
+        if (stopped == null) {
+            stopped = FinalStop.isIn(run.state());
+        }
+        return stopped;
+    }
+
     /** Whether a shard is paused for its move. Like {@link #reshard}, it is for updates. */
     public boolean isPaused(String shard) {
         return paused.computeIfAbsent(shard, _ -> Move.isPaused(run.state(), shard));
@@ -276,6 +286,9 @@ public final class BlockBuilder {
 
     /** Adds an update, given its last run, or null if it failed without one. */
     public Effect add(Item.Update item, @Nullable Execution execution) {
+        if (isStopped()) {
+            throw new IllegalStateException("a group that has stopped for good has run " + item.subject());
+        }
         updates++;
         want();
         if (execution != null && item.inputs().failure() == null) {

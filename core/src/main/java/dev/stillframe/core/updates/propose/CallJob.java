@@ -237,7 +237,7 @@ final class CallJob implements Job {
     }
 
     private void refuseIfStopped(BlockBuilder cut) throws Refusal {
-        if (FinalStop.isIn(cut.run().state())) {
+        if (cut.isStopped()) {
             throw new Refusal(FinalStop.refusalOf(node.group()));
         }
     }
