@@ -5,6 +5,7 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.cluster.Member;
+import dev.stillframe.core.base.cluster.Version;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,10 @@ final class DevCommand implements Callable<Integer> {
         shape.requireMatch(config);
         if (!config.members().stream().map(Member::host).allMatch(Member::isLoopback)) {
             throw new ClusterException(shape.dir + " has nodes on other hosts. Start each with `stillframe node`");
+        }
+        if (folder.recordedVersion() < Version.CURRENT) {
+            System.err.println("This cluster is of an earlier release. Its nodes will wait for `stillframe upgrade"
+                    + " --cluster " + shape.dir + "`, so run that in another terminal.");
         }
         int heap = heapMegabytes != null ? heapMegabytes : Foreground.heapShareMegabytes(folder);
         var options = new LocalCluster.Options(heap, tuning.allowFaults)

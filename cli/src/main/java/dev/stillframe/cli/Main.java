@@ -49,6 +49,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ReaderCommand.class,
             GroupCommand.class,
             ReplicasCommand.class,
+            UpgradeCommand.class,
             ReplaceCommand.class,
             ForceElectionCommand.class,
             PrepareCommand.class,

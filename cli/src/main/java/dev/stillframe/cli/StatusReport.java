@@ -13,6 +13,7 @@ import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.KeyCheck;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeStatus;
+import dev.stillframe.cluster.Preparation;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import java.util.ArrayList;
@@ -171,6 +172,9 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
         long unknown = replicas.stream().filter(NodeStatus::isUnknown).count();
         if (unknown > 0) {
             return "unknown: " + counts + ", and " + unknown + " will not tell this folder's key";
+        }
+        if (replicas.stream().allMatch(replica -> replica.isDown() || Preparation.isWaiting(replica))) {
+            return "waiting for `stillframe upgrade`: " + counts;
         }
         if (replicas.stream().allMatch(NodeStatus::isEmpty)) {
             return "STUCK: every replica's disk is empty. If this is the group's first start, run `stillframe bootstrap`. If not, mount its disks, or `stillframe restore`";

@@ -56,7 +56,8 @@ public record ClusterFolder(Path path, ClusterConfig config) {
         delete(path);
     }
 
-    static void delete(Path path) {
+    /** Deletes a folder, with all that it holds. */
+    public static void delete(Path path) {
         try (Stream<Path> files = Files.walk(path)) {
             for (Path file : files.toList().reversed()) {
                 Files.delete(file);

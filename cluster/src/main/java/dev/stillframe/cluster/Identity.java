@@ -60,10 +60,10 @@ public record Identity(
                 inferred);
     }
 
-    /** Throws if any of the node's data is another's. Returns false if it does not say whose it is. */
-    public static boolean check(NodeFolder folder, DataFolder data) throws IOException {
+    /** Throws if any of the node's data is another's. */
+    public static void check(NodeFolder folder, DataFolder data) throws IOException {
         Identity told = of(folder, false);
-        List<String> marks = data.list().stream().filter(Identity::isMark).toList();
+        List<String> marks = marksIn(data);
         for (String mark : marks) {
             try {
                 read(data, mark).requireFits(told);
@@ -72,7 +72,7 @@ public record Identity(
             }
         }
         if (marks.isEmpty()) {
-            return false;
+            return;
         }
         String used = marks.contains(NAME) ? NAME : told.usedName();
         if (!marks.contains(used) && Log.isUsed(data)) {
@@ -91,12 +91,42 @@ public record Identity(
                 read(data, marks.getFirst()).write(data, name);
             }
         }
-        return true;
+    }
+
+    /** The lowest cluster version that the data's marks name, or 0 if it does not say whose it is. */
+    public static int versionOf(DataFolder data) throws IOException {
+        int lowest = 0;
+        for (String mark : marksIn(data)) {
+            int version = read(data, mark).version;
+            lowest = lowest == 0 ? version : Math.min(lowest, version);
+        }
+        return lowest;
+    }
+
+    /** Notes that the data is of this release's cluster version. */
+    public static void raiseVersion(DataFolder data) throws IOException {
+        for (String mark : marksIn(data)) {
+            Identity old = read(data, mark);
+            new Identity(
+                            old.cluster,
+                            old.node,
+                            old.foundingGroups,
+                            old.epoch,
+                            old.groups,
+                            old.replicas,
+                            Version.CURRENT,
+                            old.inferred)
+                    .write(data, mark);
+        }
+    }
+
+    private static List<String> marksIn(DataFolder data) throws IOException {
+        return data.list().stream().filter(Identity::isMark).toList();
     }
 
     /** The replicas that each group had when the node's data was first written, or 0 if it does not say. */
     public static int firstReplicas(DataFolder data) throws IOException {
-        List<String> marks = data.list().stream().filter(Identity::isMark).toList();
+        List<String> marks = marksIn(data);
         return marks.isEmpty() ? 0 : read(data, marks.contains(NAME) ? NAME : marks.getFirst()).replicas;
     }
 

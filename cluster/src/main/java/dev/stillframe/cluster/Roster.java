@@ -20,6 +20,14 @@ public record Roster(Topology topology, List<Member> everyMember) {
     /** Ends the refusal of a roster that an operator made from an old cluster file. */
     public static final String OUT_OF_DATE = ", so this copy of cluster.toml is out of date";
 
+    /** Where a node keeps its latest, in its data folder. */
+    public static final String FILE = "roster.toml";
+
+    /** The cluster version under which this text was written. */
+    public static int versionOf(String text) throws IOException {
+        return RosterText.versionOf(ClusterFile.fields(text));
+    }
+
     public static Roster parse(byte[] text, ClusterConfig config) {
         try {
             Fields fields = ClusterFile.fields(new String(text, UTF_8));

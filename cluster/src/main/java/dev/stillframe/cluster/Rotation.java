@@ -1,7 +1,6 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Secrets;
-import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -41,9 +40,7 @@ public final class Rotation {
     }
 
     static void requireVersion(ClusterFolder folder) {
-        if (folder.config().topology().version() < Version.THIRD) {
-            throw new ClusterException("the release before cannot read rotated keys. Run `stillframe upgrade` first");
-        }
+        folder.requireUpgraded();
     }
 
     /**

@@ -15,6 +15,8 @@ import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.survey.Vitals;
+import dev.stillframe.server.conversion.Adoption;
+import dev.stillframe.server.conversion.Conversion;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.lane.CallStats;
 import dev.stillframe.server.lane.Lanes;
@@ -102,8 +104,13 @@ final class NodeLoop {
         tls = new Tls.Latest(nodeKeys.tls());
         DataFolder data = DataFolder.lock(folder.data());
         disk = new FaultyDisk(data);
-        boolean identified = Identity.check(folder, data);
+        Identity.check(folder, data);
         rosterFile = new RosterFile(folder, data);
+        var conversion = new Conversion(folder, data);
+        if (conversion.isDue()) {
+            new UpgradePause(conversion, rosterFile, nodeKeys, options).run();
+        }
+        conversion.finish();
         ClusterConfig config = rosterFile.load();
         settings = NodeSettings.of(folder, config, options);
         settings.rotate(nodeKeys.secrets());
@@ -114,7 +121,7 @@ final class NodeLoop {
         // Recover before listening: a peer or client that is refused goes elsewhere at once.
         host = new RealHost(links, inbox, disk, loop, log, service);
         replica = Replica.start(settings, host);
-        if (!identified) {
+        if (Identity.versionOf(data) == 0) {
             Adoption.adopt(folder, data, replica, () -> loop.run(ADOPTION_WAIT_NANOS));
         }
         links.listen(address(self, self.linkPort()));
@@ -375,7 +382,7 @@ final class NodeLoop {
     }
 
     /** Off loopback it takes every address: behind NAT, or by its own hosts file, a machine's name may not be one. */
-    private static InetSocketAddress address(Member self, int port) {
+    static InetSocketAddress address(Member self, int port) {
         return Member.isLoopback(self.host()) ? new InetSocketAddress(self.host(), port) : new InetSocketAddress(port);
     }
 

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps the latest roster that a node has run under, which its copy of the cluster file may lack. */
 record RosterFile(NodeFolder folder, DataFolder data) {
     private static final Logger LOG = LoggerFactory.getLogger(RosterFile.class);
-    private static final String NAME = "roster.toml";
+    private static final String NAME = Roster.FILE;
 
     /** A roster that the node has heard of, and can take only at its next start. */
     private static final String NEXT = "roster-next.toml";
@@ -39,32 +38,60 @@ record RosterFile(NodeFolder folder, DataFolder data) {
         }
     }
 
-    /** Ends the process if this machine is no longer in the cluster. */
+    /** Leaves a roster of this cluster version on the disk. Ends the process if this machine is no longer in the cluster. */
     ClusterConfig load() throws IOException {
-        Roster kept = read(NAME);
-        Roster heard = read(NEXT);
-        Roster roster = folder.config().roster();
-        roster = kept == null ? roster : merge(roster, kept);
-        roster = heard == null ? roster : merge(roster, heard);
-        int keptReplicas =
-                kept == null ? Identity.firstReplicas(data) : kept.topology().replicas();
-        if (roster.topology().isVoter(folder.member().node())
-                && roster.topology().hasOutgrown(keptReplicas)) {
-            setDataAside("outgrown-" + roster.topology().epoch());
+        if (isOutgrown()) {
+            setDataAside("outgrown-" + newest().topology().epoch());
         }
-        if (!folder.config().changes().unfinished().isEmpty()) {
-            roster = heldBack(roster, heard == null ? kept : heard);
-        }
-        boolean pinsGroups = roster.topology().epoch() > 0 || Identity.firstReplicas(data) > 0;
-        if (pinsGroups && (kept == null || !Arrays.equals(kept.toBytes(), roster.toBytes()))) {
+        Roster roster = inEffect();
+        if (!new String(roster.toBytes(), StandardCharsets.UTF_8).equals(data.readText(NAME))) {
             keep(roster);
         }
         data.delete(NEXT);
+        requireMember(roster);
+        return folder.config().with(roster);
+    }
+
+    /** The same, but it writes nothing. */
+    ClusterConfig peek() throws IOException {
+        Roster roster = inEffect();
+        requireMember(roster);
+        return folder.config().with(roster);
+    }
+
+    /** Whether the disk is from when its group had one replica. */
+    boolean isOutgrown() throws IOException {
+        Roster kept = read(NAME);
+        Topology topology = newest().topology();
+        return topology.isVoter(folder.member().node())
+                && topology.hasOutgrown(
+                        kept == null
+                                ? Identity.firstReplicas(data)
+                                : kept.topology().replicas());
+    }
+
+    /** Ends the process unless the roster has this machine. */
+    void requireMember(Roster roster) {
         requireOwnSeat(roster);
         if (!roster.topology().hasNode(folder.member().node())) {
             Halt.removed();
         }
-        return folder.config().with(roster);
+    }
+
+    private Roster newest() throws IOException {
+        Roster roster = folder.config().roster();
+        for (String name : List.of(NAME, NEXT)) {
+            Roster known = read(name);
+            roster = known == null ? roster : merge(roster, known);
+        }
+        return roster;
+    }
+
+    private Roster inEffect() throws IOException {
+        Roster heard = read(NEXT);
+        return folder.config().changes().unfinished().isEmpty()
+                ? newest()
+                : heldBack(newest(), heard == null ? read(NAME) : heard);
     }
 
     /**

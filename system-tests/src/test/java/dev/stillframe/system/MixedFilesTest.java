@@ -10,7 +10,6 @@ import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.LocalCluster;
-import dev.stillframe.cluster.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,7 +130,7 @@ class MixedFilesTest {
         assertThat(refusalOf(folder.resolve("g0-r0"))).contains("has lost its identity.toml", "data/adopt");
 
         Files.createFile(folder.resolve("g0-r0/data/adopt"));
-        LocalCluster.start(ClusterFolder.open(folder), TestCluster.OPTIONS).close();
+        TestCluster.upgrade(ClusterFolder.open(folder)).close();
         assertThat(folder.resolve("g0-r0/data/identity.toml")).exists();
     }
 
@@ -143,38 +142,20 @@ class MixedFilesTest {
         String right = Files.readString(file);
         edit(file, text -> text.substring(0, text.lastIndexOf("[[nodes]]")).replace("groups = 2\n", "groups = 1\n"));
 
-        assertThat(refusalOf(folder.resolve("g0-r0"))).contains("has no rows here", "struck from the file");
+        try (TestCluster struck = TestCluster.of(ClusterFolder.open(folder))) {
+            struck.nodes.start(0);
+            assertThat(Cli.run("upgrade", "--cluster", folder).complaint())
+                    .contains("have no rows", "bell", "struck from the file", "--empty");
+        }
 
         Files.writeString(file, right);
         Files.move(dir.resolve("elsewhere"), folder.resolve("g1-r0"));
-        LocalCluster.start(ClusterFolder.open(folder), TestCluster.OPTIONS).close();
+        TestCluster.upgrade(ClusterFolder.open(folder)).close();
         assertThat(folder.resolve("g0-r0/data/identity.toml")).content().contains("groups = 2");
     }
 
-    @Test
-    void soItIsWithThePortsMovedToMatchSinceItsMessagesNameThatGroup() throws IOException {
-        Path folder = copyOf("e6bc0b3");
-        Files.move(folder.resolve("g1-r0"), dir.resolve("elsewhere"));
-        Member first = ClusterFolder.open(folder).config().member(0);
-        edit(
-                folder.resolve(ClusterFile.NAME),
-                text -> text.substring(0, text.lastIndexOf("[[nodes]]"))
-                        .replace("groups = 2\n", "groups = 1\n")
-                        .replaceAll("link_port = .*", "link_port = " + (first.httpPort() + 1)));
-
-        assertThat(refusalOf(folder.resolve("g0-r0"))).contains("messages", "struck from the file");
-    }
-
-    /** On free ports, laid out as {@code init} does. */
     private Path copyOf(String release) throws IOException {
-        Path copy = ReplaceTest.copy(RELEASED.resolve(release + "/cluster"), dir.resolve(release));
-        int first = FreePorts.find(4);
-        for (int port = 0; port < 4; port++) {
-            String recorded = "_port = " + (17400 + port) + "\n";
-            String free = "_port =  " + (first + port) + "\n";
-            edit(copy.resolve(ClusterFile.NAME), text -> text.replace(recorded, free));
-        }
-        return copy;
+        return new Recording(release).copyTo(dir.resolve(release)).path();
     }
 
     private static String valueIn(ClusterFolder folder) {

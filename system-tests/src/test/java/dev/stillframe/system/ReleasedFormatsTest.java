@@ -7,10 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.stillframe.cluster.Backup;
-import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.DataFolder;
-import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.ShardMover;
 import dev.stillframe.core.base.cluster.Settings;
@@ -21,37 +19,31 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import java.io.IOException;
 import java.net.http.HttpRequest;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * What a release stored must open, whole, in every later one. Each folder of {@code src/test/released} was written by the
- * commit that it is named after, with the {@code record} script there, and is never written again. Its keys guard nothing.
- */
+/** What a release stored must open, whole, in every later one. Each {@link Recording} is of one release. */
 @ParameterizedClass
 @ValueSource(strings = {"e6bc0b3", "798790a", "80882e4", "0b03404"})
 class ReleasedFormatsTest {
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    private final Path released;
+    private final Recording released;
 
     @TempDir
     Path dir;
 
     ReleasedFormatsTest(String commit) {
-        released = Path.of("src/test/released", commit).toAbsolutePath();
+        released = new Recording(commit);
     }
 
     /** The backup was taken last, so its digests cover the checkpoints and every update in the logs. */
@@ -79,23 +71,26 @@ class ReleasedFormatsTest {
         JsonNode reply = askAlone(0, (replica, done) -> replica.submit(retry, done));
 
         for (String field : List.of("result", "heights", "frame", "read_heights")) {
-            assertThat(reply.get(field)).as(field).isEqualTo(saved("keyed.json").required(field));
+            assertThat(reply.get(field))
+                    .as(field)
+                    .isEqualTo(released.saved("keyed.json").required(field));
         }
     }
 
     @Test
     void theClusterServesItsRowsAndTakesItsTokens() throws IOException {
-        try (TestCluster cluster = TestCluster.start(copyOfCluster())) {
+        try (TestCluster cluster = TestCluster.upgrade(copyOfCluster())) {
             assertHoldsEverything(
                     cluster,
                     "Stillframe-Token",
-                    saved("answer.json").required("token").asText());
+                    released.saved("answer.json").required("token").asText());
+            assertProofHoldsBy(cluster.folder().path());
         }
     }
 
     @Test
     void itsShardsMoveWithTheirKeysAndMessages() throws IOException {
-        try (TestCluster cluster = TestCluster.start(copyOfCluster())) {
+        try (TestCluster cluster = TestCluster.upgrade(copyOfCluster())) {
             var mover = new ShardMover(cluster.folder().config(), cluster.admin(), _ -> {});
             mover.move("desk", 1);
             mover.move("bell", 0);
@@ -103,7 +98,7 @@ class ReleasedFormatsTest {
             assertHoldsEverything(
                     cluster,
                     "Stillframe-Token",
-                    saved("answer.json").required("token").asText());
+                    released.saved("answer.json").required("token").asText());
             // The key was stored for a caller with no client key.
             var retry = HttpRequest.newBuilder(cluster.folder()
                             .config()
@@ -113,7 +108,8 @@ class ReleasedFormatsTest {
                     .POST(HttpRequest.BodyPublishers.ofString("[1]"));
             JsonNode reply = TestCluster.Result.of(cluster.admin().send(1, retry, TestCluster.PATIENCE))
                     .body();
-            assertThat(reply.get("heights")).isEqualTo(saved("keyed.json").required("heights"));
+            assertThat(reply.get("heights"))
+                    .isEqualTo(released.saved("keyed.json").required("heights"));
         }
     }
 
@@ -129,11 +125,14 @@ class ReleasedFormatsTest {
 
     @Test
     void theProofHolds() {
+        assertProofHoldsBy(released.resolve("cluster"));
+    }
+
+    private void assertProofHoldsBy(Path cluster) {
         Path answer = released.resolve("answer.json");
         Path jar = released.resolve("archive.jar");
 
-        assertThat(Cli.run("verify", answer, "--cluster", released.resolve("cluster"), "--app", jar)
-                        .output())
+        assertThat(Cli.run("verify", answer, "--cluster", cluster, "--app", jar).output())
                 .startsWith("verified desk.everything");
     }
 
@@ -141,7 +140,7 @@ class ReleasedFormatsTest {
         assertThat(cluster.succeed(1, "read/desk/everything", "null", headers)
                         .body()
                         .path("result"))
-                .isEqualTo(saved("answer.json").required("result"));
+                .isEqualTo(released.saved("answer.json").required("result"));
         eventually(
                 "the message that was in flight arrives",
                 () -> cluster.succeed(0, "read/bell/rings", "null")
@@ -175,21 +174,7 @@ class ReleasedFormatsTest {
     }
 
     private ClusterFolder copyOfCluster() throws IOException {
-        Path original = released.resolve("cluster");
-        Path copy = dir.resolve("cluster");
-        try (Stream<Path> files = Files.walk(original)) {
-            for (Path file : files.toList()) {
-                Files.copy(file, copy.resolve(original.relativize(file)));
-            }
-        }
-        int firstPort = FreePorts.find(4);
-        Path file = copy.resolve(ClusterFile.NAME);
-        Files.writeString(
-                file,
-                Pattern.compile("_port = 1740(\\d)")
-                        .matcher(Files.readString(file))
-                        .replaceAll(port -> "_port = " + (firstPort + Integer.parseInt(port.group(1)))));
-        return ClusterFolder.open(copy);
+        return released.copyTo(dir.resolve("cluster"));
     }
 
     private static long stampOf(String line) {
@@ -197,9 +182,5 @@ class ReleasedFormatsTest {
                 .body()
                 .required("stamp")
                 .asLong();
-    }
-
-    private JsonNode saved(String name) throws IOException {
-        return JSON.readTree(released.resolve(name).toFile());
     }
 }

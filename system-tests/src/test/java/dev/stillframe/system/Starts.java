@@ -21,7 +21,8 @@ final class Starts {
         try {
             String said = process.errorReader(UTF_8)
                     .lines()
-                    .takeWhile(line -> !line.contains(" serves http"))
+                    .takeWhile(
+                            line -> !line.contains(" serves http") && !line.contains("waits for `stillframe upgrade`"))
                     .collect(Collectors.joining("\n"));
             assertThat(said).as("what %s said, up to any start", node).contains("cannot start");
             return said;

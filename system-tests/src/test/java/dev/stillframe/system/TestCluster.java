@@ -10,6 +10,8 @@ import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.Installation;
 import dev.stillframe.cluster.LocalCluster;
+import dev.stillframe.cluster.Upgrade;
+import dev.stillframe.cluster.Watch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
@@ -17,6 +19,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -81,6 +84,24 @@ final class TestCluster implements AutoCloseable {
         var cluster = new TestCluster(LocalCluster.start(folder, options));
         try {
             cluster.admin().deploy(Installation.current().application("probe"), 1);
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Starts no node yet. */
+    static TestCluster of(ClusterFolder folder) {
+        return new TestCluster(new LocalCluster(folder, OPTIONS));
+    }
+
+    /** Starts the nodes of an earlier release's cluster, and upgrades it. It deploys nothing. */
+    static TestCluster upgrade(ClusterFolder old) {
+        TestCluster cluster = of(old);
+        try {
+            old.config().members().forEach(member -> cluster.nodes.start(member.node()));
+            Upgrade.run(old, Set.of(), new Watch(PATIENCE, _ -> cluster.nodes.requireNoUnplannedExit()));
             return cluster;
         } catch (RuntimeException e) {
             cluster.close();

@@ -150,25 +150,9 @@ public final class Replica {
         return voter().replication.replay();
     }
 
-    /** The shards of other groups that have rows in this one. */
-    public List<String> strayShards() {
-        return Strays.shards(catalog(), voter().ledger.tip().state(), node.group());
-    }
-
-    /** After {@link #replay}: the shards that the placement puts here, and that have no rows here. */
-    public List<String> rowlessShards() {
-        return Strays.rowless(catalog(), voter().ledger.tip().state(), node.group());
-    }
-
-    /** After {@link #replay}: what in data of 0.1.0 speaks of more groups than the topology has, or null if nothing does. */
-    public @Nullable String signOfMoreGroups() {
-        return Strays.signOfMoreGroups(catalog(), voter().ledger.tip().state(), node.topology(), node.group());
-    }
-
-    /** After {@link #replay}: whether a release after 0.1.0 has added to its data. */
-    public boolean hasNewerBlocks() {
-        return voter().ledger.tip().height() > 0
-                && voter().ledger.tip().header().format() > 1;
+    /** The last block that it has applied, which may not be committed. */
+    public AppliedBlock tip() {
+        return voter().ledger.tip();
     }
 
     /** Why it has no state to give a new group, as during a replay or a rebuild, or null if it has one. */

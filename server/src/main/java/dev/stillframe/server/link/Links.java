@@ -130,6 +130,18 @@ public final class Links {
         return length <= Arrivals.SMALL_BYTES || identity.isSibling(node) || backlogBytes() <= 2 * maxBacklogBytes;
     }
 
+    /** Tries to link to a peer, with nothing to send. */
+    public void open(int node) {
+        if (peers[node].link() == null && !peers[node].isDialling()) {
+            beginDialling(node);
+        }
+    }
+
+    /** How many peers it has a link to. */
+    public long openCount() {
+        return Arrays.stream(peers).filter(peer -> peer.link() != null).count();
+    }
+
     private void beginDialling(int node) {
         Peer peer = peers[node];
         peer.awaits(transport.loop().schedule(() -> resolve(node), peer.beginDialling(), TimeUnit.NANOSECONDS));
@@ -181,7 +193,7 @@ public final class Links {
     public Map<String, Long> gauges() {
         return Map.of(
                 "links",
-                Arrays.stream(peers).filter(peer -> peer.link() != null).count(),
+                openCount(),
                 "link_backlog_bytes",
                 backlogBytes(),
                 "link_arriving_bytes",

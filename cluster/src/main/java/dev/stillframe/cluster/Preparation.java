@@ -1,0 +1,77 @@
+package dev.stillframe.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stillframe.core.base.cluster.Version;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node has found in the files that it prepared for an {@link Upgrade}.
+ *
+ * @param empty whether it has no log
+ * @param rowless for data of 0.1.0, the shards that the cluster file places in its group, and that have tables but no rows there
+ * @param filled likewise, those that have rows
+ * @param obstacles why this release could not serve its group
+ */
+public record Preparation(
+        boolean empty, long height, long stamp, List<String> rowless, List<String> filled, List<String> obstacles) {
+    public static final Preparation EMPTY = new Preparation(true, 0, 0, List.of(), List.of(), List.of());
+
+    /** The path at which a waiting node is told to go on. */
+    public static final String GO_ON = "/v1/admin/upgrade";
+
+    public static final String WAITING = "it has prepared its new files, and waits for `stillframe upgrade`."
+            + " Until then it serves nothing, and the earlier release can still run on its disk";
+
+    private static final String PREPARING = "preparing";
+    private static final String PREPARED = "prepared";
+
+    /** A waiting node's answer to {@code GET /v1/admin/status}. {@code prepared} is null while it is at work. */
+    public static String status(String id, long epoch, @Nullable Preparation prepared) {
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("id", id)
+                .put("role", prepared == null ? PREPARING : PREPARED)
+                .put("version", Version.release())
+                .put("newest_cluster_version", Version.CURRENT)
+                .put("epoch", epoch)
+                .put("ready", false);
+        var warnings = json.putArray("warnings")
+                .add(prepared == null ? "it is preparing its new files for `stillframe upgrade`" : WAITING);
+        if (prepared != null) {
+            json.put("empty", prepared.empty)
+                    .put("height", prepared.height)
+                    .put("stamp", Long.toString(prepared.stamp));
+            prepared.rowless.forEach(json.putArray("rowless_shards")::add);
+            prepared.filled.forEach(json.putArray("filled_shards")::add);
+            prepared.obstacles.forEach(json.putArray("obstacles")::add);
+            prepared.obstacles.forEach(warnings::add);
+        }
+        return json.toString();
+    }
+
+    /** Whether a node runs this cluster version on a disk of an earlier one, and so serves nothing. */
+    public static boolean isWaiting(NodeStatus node) {
+        return isDone(node) || node.role().equals(PREPARING);
+    }
+
+    static boolean isDone(NodeStatus node) {
+        return node.role().equals(PREPARED);
+    }
+
+    static Preparation of(NodeStatus node) {
+        return new Preparation(
+                node.isEmpty(),
+                node.height(),
+                node.clockMicros(),
+                texts(node, "rowless_shards"),
+                texts(node, "filled_shards"),
+                texts(node, "obstacles"));
+    }
+
+    private static List<String> texts(NodeStatus node, String field) {
+        return node.json().path(field).valueStream().map(JsonNode::asText).toList();
+    }
+}

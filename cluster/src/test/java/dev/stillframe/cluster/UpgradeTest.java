@@ -1,0 +1,52 @@
+package dev.stillframe.cluster;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UpgradeTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void theOperatorNamesEachShardOfWhichNoReplicaHasARow() throws IOException {
+        ClusterConfig config = ClusterPlan.loopback(1, 3, 7000).create(dir).config();
+        Preparation behind = new Preparation(false, 4, 1, List.of("a", "b", "c"), List.of(), List.of());
+        Preparation ahead = new Preparation(false, 9, 2, List.of("b", "c"), List.of("a"), List.of());
+        List<NodeStatus> nodes = statuses(config, behind, ahead, Preparation.EMPTY);
+
+        for (Set<String> confirmed : List.of(Set.<String>of(), Set.of("b"), Set.of("a", "c"))) {
+            assertThatThrownBy(() -> Upgrade.requireFit(config.topology(), nodes, confirmed))
+                    .hasMessageEndingWith("--empty b,c`");
+        }
+        assertThatCode(() -> Upgrade.requireFit(config.topology(), nodes, Set.of("b", "c")))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void anApplicationThatThisReleaseCannotLoadHoldsItUp() throws IOException {
+        ClusterConfig config = ClusterPlan.loopback(1, 1, 7000).create(dir).config();
+        List<NodeStatus> nodes =
+                statuses(config, new Preparation(false, 4, 1, List.of(), List.of(), List.of("shop cannot be loaded")));
+
+        assertThatThrownBy(() -> Upgrade.requireFit(config.topology(), nodes, Set.of()))
+                .hasMessageContaining("on g0-r0, shop cannot be loaded");
+    }
+
+    private static List<NodeStatus> statuses(ClusterConfig config, Preparation... prepared) throws IOException {
+        var nodes = new ArrayList<NodeStatus>();
+        for (Preparation each : prepared) {
+            Member member = config.member(nodes.size());
+            nodes.add(new NodeStatus(member, new ObjectMapper().readTree(Preparation.status(member.id(), 0, each))));
+        }
+        return nodes;
+    }
+}

@@ -1,0 +1,113 @@
+package dev.stillframe.server.conversion;
+
+import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.DataFolder;
+import dev.stillframe.cluster.Identity;
+import dev.stillframe.cluster.NodeFolder;
+import dev.stillframe.cluster.Preparation;
+import dev.stillframe.cluster.Roster;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * One disk's way to this cluster version. It has three steps, and a kill may come anywhere:
+ *
+ * <ol>
+ *   <li>{@link #prepare} writes the new files in {@code data/prepared}, and leaves the old ones as they are.
+ *   <li>The node <em>goes on</em>, by one atomic write: a roster of this version, which every earlier release refuses.
+ *   <li>{@link #finish}, at the next start, puts the new files in the place of the old.
+ * </ol>
+ *
+ * <p>A node goes on only with files that the same process has prepared, and it has held the folder's lock since. So no earlier
+ * release can have run in between, and prepared files are never stale.
+ */
+public record Conversion(NodeFolder folder, DataFolder data) {
+    private static final String PREPARED = "prepared";
+
+    /** The same folder, once the old files are gone. */
+    private static final String CONVERTED = "converted";
+
+    /** An empty disk beside an old cluster file waits too, since the cluster may yet go back to the old release. */
+    public boolean isDue() throws IOException {
+        return !hasGoneOn()
+                && Identity.versionOf(data) < Version.CURRENT
+                && (!data.list().isEmpty() || !isDecided());
+    }
+
+    /** Whether this node's cluster file is from after {@code stillframe upgrade}. */
+    public boolean isDecided() {
+        return new ClusterFolder(folder.path().resolveSibling(""), folder.config()).recordedVersion()
+                == Version.CURRENT;
+    }
+
+    private boolean hasGoneOn() throws IOException {
+        String roster = data.readText(Roster.FILE);
+        return roster != null && Roster.versionOf(roster) >= Version.CURRENT;
+    }
+
+    /**
+     * Blocks. If it refuses the data, it leaves nothing behind.
+     *
+     * @param carriesOver false if the old files are of no use, so that the replica is to begin blank
+     */
+    public Preparation prepare(Settings settings, boolean carriesOver) throws IOException {
+        discard(PREPARED);
+        discard(CONVERTED);
+        try (DataFolder fresh = DataFolder.lock(path(PREPARED))) {
+            if (!carriesOver
+                    || !settings.hasGroup()
+                    || FileFormats.oldFiles(data).isEmpty()) {
+                return Preparation.EMPTY;
+            }
+            FileFormats.convert(data, fresh);
+            return Inspection.of(folder, data, fresh, settings);
+        } catch (IOException | MalformedException | ClusterException e) {
+            discard(PREPARED);
+            throw e;
+        }
+    }
+
+    /** Does what is left of the last step, if anything. Each part can be repeated. */
+    public void finish() throws IOException {
+        if (!hasGoneOn()) {
+            return;
+        }
+        if (Files.isDirectory(path(PREPARED))) {
+            if (Identity.versionOf(data) == 0) {
+                Adoption.mark(folder, data, !FileFormats.oldFiles(data).isEmpty());
+            }
+            Identity.raiseVersion(data);
+            for (String name : FileFormats.oldFiles(data)) {
+                data.delete(name);
+            }
+            data.syncFolder();
+            data.rename(PREPARED, CONVERTED);
+            data.syncFolder();
+        }
+        if (Files.isDirectory(path(CONVERTED))) {
+            try (DataFolder converted = DataFolder.lock(path(CONVERTED))) {
+                for (String name : converted.list()) {
+                    data.rename(CONVERTED + "/" + name, name);
+                }
+            }
+            data.syncFolder();
+            discard(CONVERTED);
+        }
+    }
+
+    private void discard(String name) throws IOException {
+        if (Files.exists(path(name))) {
+            ClusterFolder.delete(path(name));
+            data.syncFolder();
+        }
+    }
+
+    private Path path(String name) {
+        return folder.data().resolve(name);
+    }
+}

@@ -1,0 +1,200 @@
+package dev.stillframe.system;
+
+import static dev.stillframe.system.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.cluster.ClusterFile;
+import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.DataFolder;
+import dev.stillframe.cluster.Identity;
+import dev.stillframe.cluster.NodeStatus;
+import dev.stillframe.cluster.Preparation;
+import dev.stillframe.core.base.wire.Sha256;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** No node gives up its old files until all have prepared their new ones, and a kill at any step loses nothing. */
+class ConversionTest {
+    /** Each leaves the disk as the one before does, and then does its own part. */
+    enum Kill {
+        AFTER_GOING_ON,
+        AMID_DELETING,
+        BEFORE_MOVING,
+        AMID_MOVING
+    }
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aRefusalAnywhereLeavesEveryOldFileAsItWas() throws IOException {
+        ClusterFolder folder = Recording.THIRD_RELEASE.copyTo(dir.resolve("cluster"));
+        Files.delete(filesOf(folder.node(1).data(), "checkpoint-").getFirst());
+        Map<String, String> before = oldFiles(folder);
+
+        assertThat(Starts.refusalOf(folder.node(1).path())).contains("old files are unchanged", "damaged");
+        try (TestCluster cluster = TestCluster.of(folder)) {
+            startAndAwaitPrepared(cluster, 0);
+
+            assertThat(cluster.call(0, "update/desk/note", "[1]").code()).isEqualTo("unavailable");
+            assertThat(cluster.get(0, "/v1/health").statusCode()).isEqualTo(200);
+            assertThat(cluster.call(0, "admin/upgrade", "").code()).isEqualTo("unauthorized");
+            assertThat(Cli.run("status", "--cluster", folder.path()).output())
+                    .contains(
+                            "g0: waiting for `stillframe upgrade`",
+                            "g0-r0: it has prepared its new files, and waits for `stillframe upgrade`");
+            assertThat(Cli.run("upgrade", "--wait-s", 0, "--cluster", folder.path())
+                            .complaint())
+                    .contains("g1-r0 (down)");
+            assertThat(cluster.nodes.stop(0)).isZero();
+        }
+
+        assertThat(oldFiles(folder)).isEqualTo(before);
+        assertThat(folder.node(1).data().resolve("prepared")).doesNotExist();
+    }
+
+    /** The earlier release may have run since they were made. */
+    @Test
+    void filesThatAnotherProcessPreparedAreNeverUsed() throws IOException {
+        ClusterFolder folder = Recording.THIRD_RELEASE.copyTo(dir.resolve("cluster"));
+        Path data = folder.node(0).data();
+        Path lastSegment = filesOf(data, "log-").getLast();
+        Path aside = Files.move(lastSegment, dir.resolve("segment"));
+        Path stale = Files.createDirectory(data.resolve("prepared"));
+        for (Path file : filesOf(data, "")) {
+            Files.copy(file, stale.resolve(file.getFileName()));
+        }
+        Files.writeString(stale.resolve("log-000000000999"), "cut short");
+        Files.move(aside, lastSegment);
+
+        try (TestCluster cluster = TestCluster.upgrade(folder)) {
+            assertHoldsEverything(cluster, Recording.THIRD_RELEASE);
+        }
+    }
+
+    /** The data of 0.1.0 has the most steps, since it also gets its identity. */
+    @ParameterizedTest
+    @EnumSource
+    void theNextStartFinishesWhatAKillHasLeft(Kill kill) throws IOException {
+        ClusterFolder folder = Recording.FIRST_RELEASE.copyTo(dir.resolve("cluster"));
+        Path data = folder.node(0).data();
+        try (TestCluster cluster = TestCluster.of(folder)) {
+            startAndAwaitPrepared(cluster, 0);
+            cluster.nodes.kill(0);
+            leaveAs(kill, folder);
+
+            cluster.nodes.startAll();
+
+            assertHoldsEverything(cluster, Recording.FIRST_RELEASE);
+            assertThat(data.resolve("prepared")).doesNotExist();
+            assertThat(data.resolve("converted")).doesNotExist();
+            assertThat(data.resolve("identity.toml")).content().contains("version = 4");
+        }
+    }
+
+    @Test
+    void aDiskThatReturnsLaterGoesOnByItself() throws IOException {
+        ClusterFolder folder = Recording.THIRD_RELEASE.copyTo(dir.resolve("cluster"));
+        Path late = ReplaceTest.copy(folder.path(), dir.resolve("late"));
+        try (TestCluster cluster = TestCluster.of(folder)) {
+            startAndAwaitPrepared(cluster, 0);
+            startAndAwaitPrepared(cluster, 1);
+            assertThat(Cli.run("upgrade", "--cluster", folder.path()).output()).contains("now at version 4");
+            assertThat(Cli.run("upgrade", "--cluster", folder.path()).output()).contains("already");
+            cluster.nodes.kill(1);
+
+            try (TestCluster host = TestCluster.of(ClusterFolder.open(late))) {
+                host.nodes.start(1);
+                eventually("it has gone on", () -> {
+                    NodeStatus status = host.admin().status(1);
+                    return !status.isDown() && !Preparation.isWaiting(status);
+                });
+                assertThat(late.resolve("g1-r0/data/roster.toml")).content().contains("version = 4");
+            }
+        }
+    }
+
+    @Test
+    void aGroupWhoseDisksAreAllEmptyHoldsTheUpgradeUp() throws IOException {
+        ClusterFolder folder = Recording.THIRD_RELEASE.copyTo(dir.resolve("cluster"));
+        Files.move(folder.node(1).data(), dir.resolve("unmounted"));
+        try (TestCluster cluster = TestCluster.of(folder)) {
+            startAndAwaitPrepared(cluster, 0);
+            startAndAwaitPrepared(cluster, 1);
+
+            assertThat(Cli.run("upgrade", "--cluster", folder.path()).complaint())
+                    .contains("every disk of g1 is empty");
+            assertThat(filesOf(folder.node(1).data(), "")).isEmpty();
+        }
+    }
+
+    private static void leaveAs(Kill kill, ClusterFolder folder) throws IOException {
+        Path data = folder.node(0).data();
+        Files.write(data.resolve("roster.toml"), folder.config().roster().toBytes());
+        List<Path> old = filesOf(data, "").stream()
+                .filter(file -> !file.toString().endsWith(".toml"))
+                .toList();
+        for (Path file : switch (kill) {
+            case AFTER_GOING_ON -> List.<Path>of();
+            case AMID_DELETING -> old.subList(0, old.size() / 2);
+            case BEFORE_MOVING, AMID_MOVING -> old;
+        }) {
+            Files.delete(file);
+        }
+        if (kill == Kill.BEFORE_MOVING || kill == Kill.AMID_MOVING) {
+            try (DataFolder held = DataFolder.lock(data)) {
+                Identity.adopt(folder.node(0), held, true);
+            }
+            Path converted = Files.move(data.resolve("prepared"), data.resolve("converted"));
+            List<Path> fresh = filesOf(converted, "");
+            for (Path file : fresh.subList(0, kill == Kill.AMID_MOVING ? fresh.size() / 2 : 0)) {
+                Files.move(file, data.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
+    }
+
+    private static void startAndAwaitPrepared(TestCluster cluster, int node) {
+        cluster.nodes.start(node);
+        eventually("it has prepared", () -> cluster.admin().status(node).role().equals("prepared"));
+    }
+
+    private static void assertHoldsEverything(TestCluster cluster, Recording recording) throws IOException {
+        assertThat(cluster.succeed(1, "read/desk/everything", "null").body().path("result"))
+                .isEqualTo(recording.saved("answer.json").required("result"));
+    }
+
+    /** The hash of each file that the earlier release reads. */
+    private static Map<String, String> oldFiles(ClusterFolder folder) throws IOException {
+        var hashes = new TreeMap<String, String>();
+        for (Path file : Stream.of(
+                        filesOf(folder.path(), ClusterFile.NAME),
+                        filesOf(folder.node(0).data(), ""),
+                        filesOf(folder.node(1).data(), ""))
+                .flatMap(List::stream)
+                .toList()) {
+            hashes.put(file.toString(), HexFormat.of().formatHex(Sha256.of(Files.readAllBytes(file))));
+        }
+        return hashes;
+    }
+
+    private static List<Path> filesOf(Path folder, String prefix) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> Files.isRegularFile(file)
+                            && file.getFileName().toString().startsWith(prefix)
+                            && !file.endsWith("LOCK"))
+                    .sorted()
+                    .toList();
+        }
+    }
+}
