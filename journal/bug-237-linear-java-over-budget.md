@@ -18,8 +18,8 @@ pay for their part (`Parts`). Sorts and queues pay for a record's own strings an
 only metered code can compare. `Repricing` adds the new prices after metering, behind a test of the run's rules. So a run under the
 earlier rules counts exactly what it did ([bug 169](bug-169-escaped-paren-splits-versions.md)).
 
-Reads have the new prices at once, and updates from cluster version 3. So do the constructors that the platform runs for them.
-Static initializers keep the earlier ones, so that a node of 0.2.0 can load every jar that is accepted beside it.
+Reads and updates have the new prices, and so do the constructors that the platform runs for them. Static initializers keep the
+earlier ones, [so that a jar's constants never change](old-state.md#logs-of-commands).
 
 The test also showed that `copyOfRange` from a negative index allocated gigabytes unpaid before it threw. The new price covers that.
 
@@ -30,7 +30,7 @@ the fix.
 
 ## Scripts
 
-`linear-java-over-budget` passes, also with `CONTROL=1`. So do `escaped-paren-splits-versions` and `static-equals-splits-versions`.
+`linear-java-over-budget` passes, also with `CONTROL=1`.
 
 ## Cost
 

@@ -15,7 +15,7 @@ and by local 0, which in a static method is the first parameter. Overloads such 
 ## Fix
 
 In such a method `==` compares values ([bug 260](bug-260-equals-shortcut-shows-identity.md) has the rule). The call is added after
-metering, so the method's fixed price is that of 0.2.0. Reads have the new rule at once, and updates from cluster version 3.
+metering, so the method's fixed price is that of 0.2.0. Static initializers [keep the old rule](old-state.md#logs-of-commands).
 
 ## Test
 
@@ -23,8 +23,7 @@ metering, so the method's fixed price is that of 0.2.0. Reads have the new rule 
 
 ## Scripts
 
-`static-equals-shows-identity` failed before the fix. It passes, and so does `static-equals-splits-versions`, which has a replica
-of 0.2.0. Both also pass with `CONTROL=1`.
+`static-equals-shows-identity` failed before the fix. It passes, also with `CONTROL=1`.
 
 ## Cost
 

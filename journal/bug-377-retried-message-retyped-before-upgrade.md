@@ -12,16 +12,14 @@ Under cluster version 2 no queued message needed a record of its type, lest a ha
 
 ## Fix
 
-A queue lies in its sender's group, so only an outcome can be for a method that the group has never had. All other queued messages now need a record.
+Every queued message needs a record of its type. The exception for cluster version 2 is gone [with that version](old-state.md). So are its two
+remainders: a retried callback that was not checked, and bug 394, in which a refused jar pushed out one that the right jar's check needed.
+A group now always keeps two spare jars, and deletes one that it has refused.
 
 ## Test
 
-`UnrecordedTypesTest.aQueuedMessageNeedsARecordBeforeTheUpgradeToo`, seen to fail without the fix.
+`UnrecordedTypesTest.aQueuedMessageNeedsARecordToo`.
 
 ## Scripts
 
-`retried-message-retyped-before-upgrade`.
-
-## Cost
-
-A jar that was refused can make the right one wait for others to be shown (open bug 394). The project's script follows those refusals, which its finder's did not. Until `stillframe upgrade`, a failed callback that is retried while its method is absent is still not checked.
+`retried-message-retyped` and `refusal-keeps-right-jar-out`, on data of 0.2.0.

@@ -1,4 +1,5 @@
 package dev.stillframe.core.replica;
+import dev.stillframe.core.legacy.CommandLog;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Memory;
@@ -9,7 +10,6 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Jars;
-import dev.stillframe.core.group.catalog.ReplayCatalogs;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.group.checkpoint.PinnedState;
@@ -28,7 +28,6 @@ import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Block;
 import dev.stillframe.core.updates.block.BlockRun;
 import dev.stillframe.core.updates.block.History;
-import dev.stillframe.core.updates.block.OldBlocks;
 import dev.stillframe.core.updates.block.ReceiptIndex;
 import dev.stillframe.core.updates.block.Recorded;
 import java.util.Arrays;
@@ -59,7 +58,7 @@ final class Applier {
     private final Node node;
     private final Ledger ledger;
     private final Catalogs catalogs;
-    private final ReplayCatalogs replayCatalogs;
+    private final CommandLog commandLog;
     private final History history;
     private final Checkpoints checkpoints;
     private final Transfer transfer;
@@ -70,7 +69,6 @@ final class Applier {
     private byte @Nullable [] deployment;
     private long deploymentHeight = -1;
     private boolean replayPutOff;
-    private boolean ranOldUpdates;
     private long loggedBytes;
 
     private @Nullable PinnedState saving;
@@ -106,7 +104,7 @@ final class Applier {
         this.node = node;
         this.ledger = ledger;
         this.catalogs = catalogs;
-        this.replayCatalogs = new ReplayCatalogs(node, ledger, catalogs);
+        this.commandLog = new CommandLog(node, ledger, catalogs);
         this.history = new History(node.settings(), this::codeOf, ledger.tip().height());
         this.checkpoints = checkpoints;
         this.raft = raft;
@@ -239,7 +237,11 @@ final class Applier {
         AppliedBlock tip = ledger.tip();
         byte[] payload = raft.payload(height);
         if (Block.isOfFormatOne(payload, tip.header())) {
-            return runOld(payload, raft.termAt(height));
+            BlockRun.Finished replayed = commandLog.run(payload, raft.termAt(height));
+if (replayed != null) {
+append(replayed, payload.length);
+}
+return replayed != null;
         }
         Block block = payload.length == 0 ? Block.emptyAfter(tip, raft.termAt(height)) : Block.parse(payload);
         if (!Arrays.equals(block.header().previous(), tip.digest())) {
@@ -251,15 +253,6 @@ final class Applier {
         return true;
     }
 
-    private boolean runOld(byte[] payload, long term) {
-        boolean updates = !OldBlocks.parse(payload).updates().isEmpty();
-        Catalog catalog = updates ? replayCatalogs.of(ledger.tip().state()) : Catalog.EMPTY;
-        if (catalog != null) {
-            ranOldUpdates |= updates;
-            append(OldBlocks.run(node.settings(), ledger.tip(), term, payload, catalog), payload.length);
-        }
-        return catalog != null;
-    }
 
     private void append(Block block, AppliedBlock applied, long payloadBytes) {
         if (deploymentHeight != ledger.tip().height()) {
@@ -325,10 +318,7 @@ final class Applier {
             AppliedBlock block = ledger.certified();
             loggedBytes = 0;
             saving = ledger.pin(block);
-            ranOldUpdates &= block.header().format() == 1;
-            if (!ranOldUpdates) {
-                replayCatalogs.end();
-            }
+            commandLog.saving(block.header());
             checkpoints.save(block.checkpoint(), node.settings().isSoleVoter(), () -> {
                 saving = null;
                 raft.compact(block.height());
@@ -406,7 +396,6 @@ final class Applier {
         });
     }
 
-    /** One is taken soon after commands of format 1 have run, so that they never run again. */
     private boolean isCheckpointDue() {
         Settings settings = node.settings();
         // A bulk load may fill all the room that the log has beside the largest state.
@@ -415,7 +404,7 @@ final class Applier {
                         ? settings.heapShareBytes(Limit.STATE_HEAP_PERCENT)
                         : ledger.newestState().bytes());
         return (loggedBytes >= threshold
-                        || (ranOldUpdates && ledger.certified().header().format() > 1))
+                        || commandLog.wantsCheckpoint())
                 && !checkpoints.isSaving()
                 && mayServe()
                 && ledger.certified().height() >= raft.firstIndex()

@@ -1,4 +1,5 @@
 package dev.stillframe.core.replica;
+import dev.stillframe.core.legacy.Conversion;
 
 import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.wire.Encoder;
@@ -51,6 +52,7 @@ final class Replication implements Raft.Events {
     private final Node node;
     private final ServiceJobs jobs;
     private final EarlyCommands early;
+private final Conversion conversion;
     private @Nullable Certifier certifier;
     private @Nullable Proposer proposer;
     private Replies replies;
@@ -75,6 +77,7 @@ final class Replication implements Raft.Events {
         this.replies = new Replies(node, leaders, -1);
         this.raft = Raft.open(node.settings(), node.host(), Applier.positionOf(base), this);
         this.applier = new Applier(node, ledger, catalogs, checkpoints, raft, jobs, this::rebuilt);
+this.conversion = new Conversion(node, ledger, raft, applier::append);
         node.timers().refresh();
         this.clockSearch = new ClockSearch(node);
         this.clockPoll = new ClockPoll(node, ledger);
@@ -172,6 +175,10 @@ final class Replication implements Raft.Events {
                 && ledger.certified().header().term() == ledTerm
                 && clockPoll.isSure()
                 && clockSearch.settle(ledger.tip())) {
+if (Conversion.isDue(ledger.certified())) {
+conversion.turn();
+return;
+}
             proposer = new Proposer(
                     new Proposer.Parts(
                             node, ledger, raft, catalogs, inquiries, submissions, jobs, applier.receipts(), leaders),

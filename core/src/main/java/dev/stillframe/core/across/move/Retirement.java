@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * asked, every other one <em>writes it off</em>: it vouches that nothing leads there, and keeps that so for the epoch.
  */
 public final class Retirement {
-    /** Release 0.2.0 named no epoch, and its retirements never end. */
+    /** Later than every epoch. */
     public static final long ANY_EPOCH = Long.MAX_VALUE;
 
     private record WrittenOff(long epoch, List<Integer> groups) {
@@ -73,7 +73,7 @@ public final class Retirement {
         }
     }
 
-    /** Ends all, also one that names no epoch. */
+    /** Ends all, whatever their epoch. */
     public static void forget(WritableRows state) {
         List.of(key(), WrittenOff.key()).forEach(state::delete);
     }
@@ -92,7 +92,7 @@ public final class Retirement {
         if (row == null) {
             return -1;
         }
-        return row.length == Long.BYTES ? ANY_EPOCH : new Decoder(row, Long.BYTES, Long.BYTES).i64();
+        return  new Decoder(row, Long.BYTES, Long.BYTES).i64();
     }
 
     /**
@@ -109,8 +109,7 @@ public final class Retirement {
         }
         requireNoLeftovers(state, node.group());
         if (epochOf(state) < epoch) {
-            Encoder row = new Encoder().i64(stamp);
-            state.put(key(), (epoch == ANY_EPOCH ? row : row.i64(epoch)).toBytes());
+            state.put(key(), new Encoder().i64(stamp).i64(epoch).toBytes());
         }
         long begun = new Decoder(Objects.requireNonNull(state.get(key()))).i64();
         List<String> waiting = new ArrayList<>();

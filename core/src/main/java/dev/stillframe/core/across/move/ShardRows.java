@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class ShardRows {
     /** Spaces whose keys go on with the shard's name. */
     private static final List<StateKeys.Space> OWN_SPACES = List.of(
-            StateKeys.Space.KEYED_RECEIPTS,
             StateKeys.Space.KEYED_BUNDLES,
             StateKeys.Space.CHANNELS,
             StateKeys.Space.OUTGOING,
@@ -32,8 +31,6 @@ public final class ShardRows {
     private static final byte[] RECEIVED = StateKeys.Space.RECEIVED.key().toBytes();
 
     private static final byte[] RECEIPTS = StateKeys.Space.KEYED_BUNDLES.key().toBytes();
-    private static final byte[] OLD_RECEIPTS =
-            StateKeys.Space.KEYED_RECEIPTS.key().toBytes();
 
     private final String shard;
 
@@ -58,14 +55,13 @@ public final class ShardRows {
         this.shard = "";
         tables.forEach(table -> prefixes.add(new Encoder().i64(table).toBytes()));
         for (String name : shards) {
-            prefixes.add(StateKeys.Space.KEYED_RECEIPTS.key().string(name).toBytes());
             prefixes.add(StateKeys.Space.KEYED_BUNDLES.key().string(name).toBytes());
         }
     }
 
     /** Such rows get new keys in a new group, and expire there by themselves. */
     public static boolean isReceipt(byte[] key) {
-        return startsWith(key, RECEIPTS) || startsWith(key, OLD_RECEIPTS);
+        return startsWith(key, RECEIPTS) ;
     }
 
     /** The shard under whose name a row of idempotency keys lies. */
@@ -86,9 +82,9 @@ public final class ShardRows {
         return channel.string().equals(shard);
     }
 
-    /** Deletes about {@code mostBytes} of its rows, and returns them. Receipts of format 1 are left to expire. */
+    /** Deletes about {@code mostBytes} of its rows, and returns them. */
     public Page purge(Steps.Edit edit, long mostBytes) {
-        Page page = page(edit.state(), new byte[0], mostBytes, false);
+        Page page = page(edit.state(), new byte[0], mostBytes);
         for (Entry row : page.rows()) {
             if (isReceipt(row.key())) {
                 edit.disownReceipts(row.key());
@@ -99,18 +95,15 @@ public final class ShardRows {
         return page;
     }
 
-    Page page(Rows state, byte[] from, long mostBytes) {
-        return page(state, from, mostBytes, true);
-    }
 
     /** About {@code mostBytes} of its rows, counting a little for each, from a key on. */
-    private Page page(Rows state, byte[] from, long mostBytes, boolean withOldReceipts) {
+    Page page(Rows state, byte[] from, long mostBytes) {
         List<Entry> rows = new ArrayList<>();
         long leftBytes = mostBytes;
         for (byte[] prefix : prefixes) {
             byte[] start = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
             byte[] end = StateKeys.after(prefix);
-            while ((withOldReceipts || !startsWith(prefix, OLD_RECEIPTS)) && Arrays.compareUnsigned(start, end) < 0) {
+            while ( Arrays.compareUnsigned(start, end) < 0) {
                 if (leftBytes <= 0) {
                     return new Page(rows, start);
                 }

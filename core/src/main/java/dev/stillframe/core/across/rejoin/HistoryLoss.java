@@ -7,7 +7,6 @@ import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
-import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
@@ -24,29 +23,14 @@ public record HistoryLoss(long era, long noticedAt) {
     public static boolean keepsApart(AppliedBlock block, Topology topology) {
         long term = block.header().term();
         return eraOf(term) > 0
-                && (isUnnoticed(block.state(), term, topology)
+                && (isUnnoticed(block.state(), term)
                         || Deployment.of(block.state().get(Deployment.key())).apart());
     }
 
-    public static boolean isUnnoticed(Rows state, long term, Topology topology) {
+    public static boolean isUnnoticed(Rows state, long term) {
         return eraOf(term) != of(state).era();
     }
 
-    /**
-     * Whether the group has gone on since its election, as under cluster version 2. It has then lost nothing after its last block.
-     * Blocks that only open a term, each stamped just after the last, do not count.
-     */
-    public static boolean hasGoneOn(Ledger ledger, long term) {
-        AppliedBlock later = ledger.tip();
-        while (eraOf(later.header().term()) == eraOf(term)) {
-            AppliedBlock earlier = ledger.atHeight(later.height() - 1);
-            if (earlier == null || later.stamp() > earlier.stamp() + 1) {
-                return earlier != null;
-            }
-            later = earlier;
-        }
-        return false;
-    }
 
     /** {@code keptUntil} is the stamp up to which the group has kept all that it showed. */
     public static void notice(WritableRows state, long term, long keptUntil, long now) {

@@ -77,7 +77,7 @@ public final class Rejoiner {
         switch (note) {
             case RejoinNote.Question question when begunAt < question.noticedAt() -> raft.standAgain(false);
             case RejoinNote.Question question -> {
-                if (!HistoryLoss.isUnnoticed(certified.state(), term, node.topology())) {
+                if (!HistoryLoss.isUnnoticed(certified.state(), term)) {
                     long ids = certified.header().tally().ids();
                     node.send(from, Ties.of(question.noticedAt(), node.group(), certified.state(), ids));
                 }
@@ -94,7 +94,7 @@ public final class Rejoiner {
 
     /** For a term that is apart. */
     public void receive(MoveNote note) {
-        if (!isOver() && !HistoryLoss.isUnnoticed(ledger.certified().state(), term, node.topology())) {
+        if (!isOver() && !HistoryLoss.isUnnoticed(ledger.certified().state(), term)) {
             gathering.receive(note);
         }
     }
@@ -104,7 +104,7 @@ public final class Rejoiner {
             raft.standAgain(false);
             return;
         }
-        if (!apart || HistoryLoss.isUnnoticed(ledger.certified().state(), term, node.topology())) {
+        if (!apart || HistoryLoss.isUnnoticed(ledger.certified().state(), term)) {
             return;
         }
         gathering.turn();

@@ -3,7 +3,6 @@ package dev.stillframe.core.group.catalog;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.thread.Owner;
-import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.group.catalog.LoadedReleases.Loaded;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
@@ -43,10 +42,15 @@ public final class Catalogs {
         byte @Nullable [] get(byte[] key);
     }
 
-    private final Owner owner = Owner.current();
+    /** Loads jars in place of the host. */
+public interface Loader {
+Program load(byte[] jar, int spread) throws InvalidApplication;
+}
+
+private final Owner owner = Owner.current();
     private final Node node;
     private final NewestRows newest;
-    private final boolean asVersion1;
+    private final @Nullable Loader loader;
     private final byte[] deploymentKey = Deployment.key();
     private final LoadedReleases loaded;
     private final Map<ByteBuffer, Catalog> catalogs = new ConcurrentHashMap<>();
@@ -65,17 +69,22 @@ public final class Catalogs {
     }
 
     public Catalogs(Node node, NewestRows newest) {
-        this(node, newest, false);
+        this(node, newest, null);
     }
 
-    Catalogs(Node node, NewestRows newest, boolean asVersion1) {
-        this.asVersion1 = asVersion1;
+    private Catalogs(Node node, NewestRows newest, @Nullable Loader loader) {
+this.loader = loader;
         this.node = node;
         this.newest = newest;
         this.loaded = new LoadedReleases(node.settings().heapBytes() / 100 * SPARE_HEAP_PERCENT);
     }
 
-    /** From any thread, with no lock. Null until the replica's thread has had the row's code from {@link #of}. */
+    /** Another, for the same jars, that shares no code with this one. */
+public Catalogs loadingBy(Loader other) {
+return new Catalogs(node, newest, other);
+}
+
+/** From any thread, with no lock. Null until the replica's thread has had the row's code from {@link #of}. */
     public @Nullable Catalog ifLoaded(byte @Nullable [] row) {
         return row == null ? Catalog.EMPTY : catalogs.get(ByteBuffer.wrap(row));
     }
@@ -225,8 +234,8 @@ public final class Catalogs {
 
     /** From any thread. A jar that has been accepted is not held to the budget for new ones. */
     public Program loadAccepted(byte[] jar, int spread) throws InvalidApplication {
-        if (asVersion1) {
-            return Version1.load(() -> Program.loadAccepted(jar, spread));
+        if (loader != null) {
+return loader.load(jar, spread);
         }
         try {
             return node.host().load(jar, spread);

@@ -22,7 +22,6 @@ import dev.stillframe.core.group.ledger.Overlay;
 import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.ledger.Tally;
-import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.group.state.WritableRows;
@@ -61,18 +60,13 @@ public final class BlockRun {
     private final long stamp;
     private final long runningMicros;
     private final Snapshot base;
-    private final boolean roomy;
-
-    /** A {@link Draft} for format 1, whose root depends on the order of the writes, and otherwise an {@link Overlay}. */
-    private final WritableRows draft;
+private final WritableRows draft;
 
     private final Receipts receipts;
-    private final boolean hasOldReceipts;
     private final WritableRows recorded = new RecordedRows();
     private final MessageDigest sha256 = Sha256.create();
     private final List<Item> items = new ArrayList<>();
     private final Encoder shown = new Encoder();
-    private final Encoder effects = new Encoder();
     private int[] checks = new int[16];
     private @Nullable Leap oldestLeap;
     private Regime regime;
@@ -85,7 +79,12 @@ public final class BlockRun {
 
     /** {@code catalog} is the code of the previous state. The items of {@code opening} are not applied. */
     public BlockRun(Settings settings, AppliedBlock previous, long term, Commands opening, Catalog catalog) {
-        Tally before = previous.header().tally();
+this(settings, previous, term, opening, catalog, new Overlay(previous.knownState()));
+}
+
+/** One that writes to the caller's copy of the previous state. The caller then makes the block, in place of {@link #finish}. */
+public BlockRun(Settings settings, AppliedBlock previous, long term, Commands opening, Catalog catalog, WritableRows draft) {
+Tally before = previous.header().tally();
         this.settings = settings;
         this.previous = previous;
         this.term = term;
@@ -94,12 +93,10 @@ public final class BlockRun {
         this.stamp = Math.max(opening.proposedStamp(), previous.stamp() + 1);
         this.runningMicros = before.runningMicros() + Math.min(stamp - previous.stamp(), Block.LONGEST_STEP_MICROS);
         this.base = previous.knownState();
-        this.roomy = isRoomy(settings, base);
-        this.draft = opening.format() == 1 ? base.edit(roomy) : new Overlay(base);
+        this.draft = draft;
         this.regime = previous.header().regime();
         this.oldestLeap = Leap.oldest(draft);
         this.receipts = new Receipts(draft, height(), runningMicros, before.keyBytes());
-        this.hasOldReceipts = opening.format() == 1 || OldReceipts.areLeft(base);
         this.ids = before.ids();
     }
 
@@ -195,13 +192,27 @@ public final class BlockRun {
         return receipts.keyBytes();
     }
 
-    /** The receipt of an earlier copy of an update. {@code view} is of the previous height. */
+    /** Notes that the caller has deleted idempotency keys that counted for so much. */
+public void releaseKeyBytes(long bytes) {
+receipts.count(-bytes);
+}
+
+/** Adds a jar's installation, without the jar, to what {@code stillframe log} shows. */
+public void show(Item.Install install) {
+Item.write(new Item.Install(install.release(), new byte[0]), shown);
+}
+
+/** What {@code stillframe log} shows of the block. */
+public byte[] shown() {
+return shown.toBytes();
+}
+
+/** The receipt of an earlier copy of an update. {@code view} is of the previous height. */
     public @Nullable Receipt findReceipt(ReceiptIndex index, ReceiptIndex.View view, String shard, Identity identity) {
         ReceiptTable shelf = ReceiptTable.of(shard, identity);
         ReceiptId id = receipts.idOf(identity);
         Receipt receipt = receipts.findGathered(shelf, id);
-        receipt = receipt != null ? receipt : index.find(view, shelf, id, _ -> true);
-        return receipt == null && hasOldReceipts ? OldReceipts.find(base, settings.group(), shard, identity) : receipt;
+        return receipt != null ? receipt : index.find(view, shelf, id, _ -> true);
     }
 
     /** A merge can leave a shard with several receipts under one key. */
@@ -261,9 +272,9 @@ public final class BlockRun {
             case Item.Disown disown -> receipts.disown(disown.key());
             case Item.Prune prune -> prune.channel().prune(draft, prune.upTo());
             case Item.Install install -> {
-                Jars.store(draft, install.release(), install.jar(), opening.format() > 1);
+                Jars.store(draft, install.release(), install.jar(), true);
                 addedBytes += install.jar().length;
-                Item.write(new Item.Install(install.release(), new byte[0]), shown);
+                show(install);
             }
             case Item.Retire retire -> PastReleases.retireFor(draft, retire.next());
             case Item.Grace grace -> {
@@ -295,6 +306,14 @@ public final class BlockRun {
 
     /** Applies an update, given its last run, or null if it failed without one. */
     public Effect commit(Item.Update item, @Nullable Execution execution) {
+Effect effect = commitWithoutReceipt(item, execution);
+if (item instanceof Item.Call call) {
+receipts.add(call.shard(), call.identity(), receiptOf(call, execution, effect.result()));
+}
+return effect;
+}
+
+public Effect commitWithoutReceipt(Item.Update item, @Nullable Execution execution) {
         Result result = item.inputs().failure();
         List<Effect.Sent> sent = new ArrayList<>();
         long maker = Letter.ANY_MAKER;
@@ -303,29 +322,15 @@ public final class BlockRun {
             maker = execution.transaction().resultMaker;
             take(execution.transaction(), sent);
         } else if (result == null) {
-            // Only in a log of format 1. The digest will differ from the leader's, and this replica will rebuild.
+            // Only in a replay. The digest will differ from the leader's, and this replica will rebuild.
             result = new Failure(Code.SERVICE_ERROR, "the update did not run as it did on the leader");
         }
-        switch (item) {
-            case Item.Call call
-            when opening.format() == 1 ->
-                receipts.count(OldReceipts.store(
-                        draft,
-                        receiptOf(call, execution, result),
-                        call.shard(),
-                        call.identity(),
-                        runningMicros,
-                        updates));
-            case Item.Call call -> receipts.add(call.shard(), call.identity(), receiptOf(call, execution, result));
-            case Item.Delivery delivery -> acknowledge(delivery.message(), result, maker, sent);
+        if (item instanceof Item.Delivery delivery) { acknowledge(delivery.message(), result, maker, sent);
         }
         items.add(item);
         checks = updates < checks.length ? checks : Arrays.copyOf(checks, 2 * updates);
         checks[updates++] = execution == null ? 0 : execution.check();
         Effect effect = new Effect(result, sent);
-        if (opening.format() == 1) {
-            effect.write(effects);
-        }
         Item.write(item.with(item.inputs().shown()), shown);
         int before = shown.size();
         effect.write(shown);
@@ -360,12 +365,12 @@ public final class BlockRun {
 
     /** Ends the block. */
     public Finished finish() {
-        Tally tally = close(opening.wallMicros());
+        Tally tally = close();
         var overlay = (Overlay) draft;
         Changes changes = overlay.changes(key -> !StateKeys.isInternal(key));
         Changes internal = overlay.changes(StateKeys::isInternal);
-        AppliedBlock.Outcome outcome = new AppliedBlock.Application(base, List.of(changes, internal)).run(roomy);
-        byte[] log = shown.toBytes();
+        AppliedBlock.Outcome outcome = new AppliedBlock.Application(base, List.of(changes, internal)).run(isRoomy(settings, base));
+        byte[] log = shown();
         var header = new Header(
                 Header.FORMAT,
                 height(),
@@ -380,24 +385,6 @@ public final class BlockRun {
         return new Finished(new Block(header, log, internal, changes), outcome);
     }
 
-    /** Ends a block of format 1, whose log entry is {@code payload}. */
-    Finished finishOld(byte[] payload) {
-        Tally tally = close(payload.length == 0 ? previous.header().tally().wallMicros() : opening.wallMicros());
-        var tree = (Draft) draft;
-        var outcome = new AppliedBlock.Outcome(tree.commit(), tree.copiedBytes());
-        MessageDigest contents = Sha256.create();
-        contents.update(new Encoder().varint(payload.length).toBytes());
-        contents.update(payload);
-        Header header = Header.ofCommands(
-                height(),
-                term,
-                stamp,
-                tally,
-                previous.digest(),
-                contents.digest(effects.toBytes()),
-                outcome.state().rootHash());
-        return new Finished(new Block(header, shown.toBytes(), Changes.NONE, Changes.NONE), outcome);
-    }
 
     /** A block that has run, and the state that it left. */
     public record Finished(Block block, AppliedBlock.Outcome outcome, AppliedBlock applied) {
@@ -406,18 +393,13 @@ public final class BlockRun {
         }
     }
 
-    private Tally close(long wallMicros) {
-        if (hasOldReceipts) {
-            receipts.count(-OldReceipts.forget(draft, expiredUpTo(), runningMicros - opening.keyLifeMicros()));
-        }
-        if (opening.format() > 1) {
-            receipts.sweep(previous.header().tally().runningMicros(), expiredUpTo(), opening.keyLifeMicros());
-            receipts.storeGathered();
-        }
+    private Tally close() {
+receipts.sweep(previous.header().tally().runningMicros(), expiredUpTo(), opening.keyLifeMicros());
+receipts.storeGathered();
         if (oldestLeap != null && oldestLeap.untilRunningMicros() <= runningMicros) {
             oldestLeap.forget(draft);
         }
-        return new Tally(wallMicros, runningMicros, receipts.keyBytes(), ids);
+        return new Tally(opening.wallMicros(), runningMicros, receipts.keyBytes(), ids);
     }
 
     private final class RecordedRows implements WritableRows {

@@ -18,8 +18,6 @@ import java.util.List;
  */
 public record Commands(
         int format, long proposedStamp, long wallMicros, long keyLifeMicros, long run, List<Item> items) {
-    /** An entry of consensus's own, which has no bytes, after a block of format 1. */
-    static final Commands NONE = new Commands(1, 0, 0, Long.MAX_VALUE, MessageName.NO_RUN, List.of());
 
     public static Commands read(Decoder in) {
         int format = in.below(Header.FORMAT + 1);

@@ -15,7 +15,7 @@ public record Effect(Result result, List<Sent> sent) {
         return new Effect(Result.read(in), in.list(sent -> new Sent(Channel.read(sent), sent.varint(), sent.string())));
     }
 
-    void write(Encoder out) {
+    public void write(Encoder out) {
         Result.write(result, out);
         out.list(
                 sent,

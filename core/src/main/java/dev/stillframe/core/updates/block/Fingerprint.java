@@ -11,7 +11,7 @@ import java.security.MessageDigest;
  * argument are hashed with a salt that no client learns, so nobody can work out a collision.
  *
  * @param caller the name of the client's key, which outlasts a change of its secret
- * @param salt {@link #UNSALTED} before cluster version 3, when the caller and the method were only part of each hash
+ * @param salt {@link #UNSALTED} for a stored call of which only two hashes are known. Its caller and method are then part of each
  * @param typed the hash with the argument as it came
  * @param understood the hash with the argument as its codec stores it
  */
@@ -23,7 +23,7 @@ public record Fingerprint(String caller, String method, long salt, long typed, l
 
     private static final int HASH_BITS = 48;
 
-    static Fingerprint unsalted(long typed, long understood) {
+    public static Fingerprint unsalted(long typed, long understood) {
         return new Fingerprint("", "", UNSALTED, typed, understood);
     }
 

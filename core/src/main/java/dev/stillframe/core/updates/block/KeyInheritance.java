@@ -24,9 +24,9 @@ public final class KeyInheritance {
      *
      * @param ownerOf names the new shard of a shard key's hash
      */
-    public static List<Item> bequeath(Entry row, int group, List<String> heirs, LongFunction<String> ownerOf) {
-        byte[] bundle = ReceiptTable.bundleOf(row, group);
-        if (!ReceiptBatch.isSalted(bundle)) {
+    public static List<Item> bequeath(Entry row, List<String> heirs, LongFunction<String> ownerOf) {
+        byte[] bundle = row.value();
+if (!ReceiptBatch.isSalted(bundle)) {
             return heirs.stream()
                     .<Item>map(heir -> new Item.Adopt(heir, bundle))
                     .toList();
@@ -45,20 +45,17 @@ public final class KeyInheritance {
     /** The room that each heir needs for those keys of a shard that all its heirs get. It reads all the shard's keys. */
     public static long bytesForEveryHeir(Rows state, String shard, int group) {
         long bytes = 0;
-        for (StateKeys.Space space : List.of(StateKeys.Space.KEYED_BUNDLES, StateKeys.Space.KEYED_RECEIPTS)) {
-            byte[] from = space.key().string(shard).toBytes();
+        byte[] from = new ReceiptTable(shard, true).prefix();
             byte[] end = StateKeys.after(from);
             List<Entry> page = state.scan(from, end, Integer.MAX_VALUE, PAGE_BYTES, false);
             while (!page.isEmpty()) {
                 for (Entry row : page) {
-                    byte[] bundle = ReceiptTable.bundleOf(row, group);
-                    bytes += ReceiptBatch.isSalted(bundle) ? 0 : ReceiptBatch.heapBytes(row.key(), bundle);
+                    bytes += ReceiptBatch.isSalted(row.value()) ? 0 : ReceiptBatch.heapBytes(row.key(), row.value());
                 }
                 from = Range.of(page.getLast().key()).to();
                 page = state.scan(from, end, Integer.MAX_VALUE, PAGE_BYTES, false);
             }
-        }
-        return bytes;
+return bytes;
     }
 
     /** Takes the keys out of a bundle's row that have shard keys which its shard does not own, if there are any. */

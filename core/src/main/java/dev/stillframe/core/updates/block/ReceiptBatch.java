@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * The time is the running time at which keys were stored, or the stamp at which the last of some attempts expires.
  */
-final class ReceiptBatch {
+public final class ReceiptBatch {
     /** What a row takes of the tree beside its key and value, and what a receipt takes of a {@link ReceiptIndex}. */
     private static final int ROW_BYTES = 100;
 
@@ -34,7 +34,7 @@ final class ReceiptBatch {
     private ReceiptBatch() {}
 
     /** All the receipts are of one block. */
-    static byte[] of(SequencedMap<ReceiptId, Receipt> receipts, boolean keyed, long time) {
+    public static byte[] of(SequencedMap<ReceiptId, Receipt> receipts, boolean keyed, long time) {
         Receipt first = receipts.firstEntry().getValue();
         Encoder out = new Encoder(96 + 40 * receipts.size()).i64(time);
         if (first.fingerprint().salt() != Fingerprint.UNSALTED) {

@@ -9,10 +9,8 @@ import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.Snapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 
 /**
  * One shard's receipts of one kind. They lie in {@link ReceiptBatch}s, whose keys go on with the height that stored them, so that the
@@ -38,11 +36,9 @@ public record ReceiptTable(String shard, boolean keyed) {
     /** About the part of a state's bytes that each shard's idempotency keys take. */
     public static Map<String, Long> keyBytesOf(Snapshot state) {
         Map<String, Long> bytes = new HashMap<>();
-        for (StateKeys.Space space : List.of(StateKeys.Space.KEYED_BUNDLES, StateKeys.Space.KEYED_RECEIPTS)) {
-            for (String shard : StateKeys.firstNames(state, space)) {
-                bytes.merge(shard, bytesUnder(state, space.key().string(shard).toBytes()), Long::sum);
-            }
-        }
+        for (String shard : StateKeys.firstNames(state, spaceOf(true))) {
+bytes.put(shard, bytesUnder(state, new ReceiptTable(shard, true).prefix()));
+}
         return bytes;
     }
 
@@ -63,17 +59,6 @@ public record ReceiptTable(String shard, boolean keyed) {
         return spaceOf(keyed).key().string(shard).toBytes();
     }
 
-    /** What to {@linkplain Item.Adopt adopt} for a group's row of idempotency keys, which may be of format 1. */
-    public static byte[] bundleOf(Entry row, int group) {
-        Decoder key = new Decoder(row.key());
-        if (key.u8() == 0 && key.u8() == StateKeys.Space.KEYED_BUNDLES.ordinal()) {
-            return row.value();
-        }
-        key.string();
-        SequencedMap<ReceiptId, Receipt> one = new LinkedHashMap<>();
-        one.put(ReceiptId.of(new Identity.Key(key.string())), OldReceipts.read(row.value(), group));
-        return ReceiptBatch.of(one, true, 0);
-    }
 
     /** Its first rows from a height on, and about {@code maxBytes} of them. */
     public List<Entry> from(Rows state, long height, int limit, long maxBytes) {

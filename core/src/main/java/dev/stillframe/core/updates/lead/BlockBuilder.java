@@ -1,4 +1,6 @@
 package dev.stillframe.core.updates.lead;
+import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.base.cluster.Version;
 
 import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.across.move.Move;
@@ -124,9 +126,12 @@ public final class BlockBuilder {
                 List.of());
         this.run = new BlockRun(node.settings(), previous, leading.term(), opening, catalog);
         this.keyRoom = new KeyRoom(node.settings(), run, previous.state());
-        int version = node.topology().version();
-        if (version > run.regime().version()) {
-            add(new Item.Enter(new Regime(version, run.regime().epoch())));
+        if (run.regime().version() != Version.CURRENT) {
+// Any other state has been converted before its group has a leader that takes work.
+if (!Arrays.equals(previous.header().root(), Snapshot.EMPTY.rootHash())) {
+throw new IllegalStateException("only the first block of a new group may enter the cluster version");
+}
+add(new Item.Enter(new Regime(Version.CURRENT, run.regime().epoch())));
         }
         this.time = BlockTime.correct(previous.stamp(), run, node);
         if (run.hasLeapt()) {

@@ -6,7 +6,6 @@ import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.KeyInheritance;
-import dev.stillframe.core.updates.block.ReceiptTable;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -43,12 +42,12 @@ public record StepJob(long after, Consumer<Steps.Edit> step, Runnable logged) im
 
         @Override
         public void adoptReceipts(String shard, Entry row, int group) {
-            cut.add(new Item.Adopt(shard, ReceiptTable.bundleOf(row, group)));
+            cut.add(new Item.Adopt(shard, row.value()));
         }
 
         @Override
         public void bequeathReceipts(Entry row, int group, List<String> heirs, LongFunction<String> ownerOf) {
-            KeyInheritance.bequeath(row, group, heirs, ownerOf).forEach(cut::add);
+            KeyInheritance.bequeath(row, heirs, ownerOf).forEach(cut::add);
         }
 
         @Override

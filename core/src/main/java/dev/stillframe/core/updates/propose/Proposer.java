@@ -384,7 +384,7 @@ public final class Proposer {
             news = true;
         }
         AppliedBlock tip = pipeline.tip();
-        if (rejoiner.isApart() && HistoryLoss.isUnnoticed(tip.state(), raft.term(), node.topology())) {
+        if (rejoiner.isApart() && HistoryLoss.isUnnoticed(tip.state(), raft.term())) {
             if (canPropose()) {
                 notice(tip);
             }
@@ -413,9 +413,7 @@ public final class Proposer {
     /** This block has the next stamp of all, so that no frame from after the loss shows the state without its mark. */
     private void notice(AppliedBlock tip) {
         BlockBuilder cut = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
-        long now = node.clock().now();
-        HistoryLoss.notice(
-                cut.writes(), raft.term(), HistoryLoss.hasGoneOn(ledger, raft.term()) ? now : tip.stamp(), now);
+        HistoryLoss.notice(cut.writes(), raft.term(), tip.stamp(), node.clock().now());
         cut.want();
         cut.finish();
         conclude(cut, Map.of());
