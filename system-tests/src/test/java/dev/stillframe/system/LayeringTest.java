@@ -53,8 +53,9 @@ class LayeringTest {
 
     @Test
     void eachWingOfTheCoreSeesOnlyThoseBeforeIt() {
-        List<String> wings =
-                List.of("base", "codec", "sandbox", "app", "runtime", "group", "across", "reads", "updates", "legacy", "replica");
+        List<String> wings = List.of(
+                "base", "codec", "sandbox", "app", "runtime", "group", "across", "reads", "updates", "legacy",
+                "replica");
         String[] packages =
                 wings.stream().map(wing -> "dev.stillframe.core." + wing + "..").toArray(String[]::new);
         classes()
@@ -75,15 +76,21 @@ class LayeringTest {
     }
 
     /** A restored group comes the same way, since it starts on its backup's state. */
-@Test
-void onlyAStartingReplicaReachesWhatOpensOldData() {
-noClasses().that().resideOutsideOfPackage("dev.stillframe.core.legacy..")
-.and().haveNameNotMatching(".*\\.replica\\.(Applier|Replication)")
-.should().dependOnClassesThat().resideInAPackage("dev.stillframe.core.legacy..").check(PRODUCT);
-}
+    @Test
+    void onlyAStartingReplicaReachesWhatOpensOldData() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("dev.stillframe.core.legacy..")
+                .and()
+                .haveNameNotMatching(".*\\.replica\\.(Applier|Replication)")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("dev.stillframe.core.legacy..")
+                .check(PRODUCT);
+    }
 
-@Test
-void thePackagesOfEachWingHaveNoCycles() {
+    @Test
+    void thePackagesOfEachWingHaveNoCycles() {
         slices().matching("dev.stillframe.core.(*).(*)..")
                 .should()
                 .beFreeOfCycles()

@@ -1,21 +1,22 @@
 package dev.stillframe.core.legacy;
-import java.security.MessageDigest;
-import dev.stillframe.core.updates.block.Effect;
-import dev.stillframe.core.updates.block.Execution;
-import dev.stillframe.core.group.ledger.Changes;
-import dev.stillframe.core.updates.block.Block;
-import dev.stillframe.core.group.ledger.Tally;
-import dev.stillframe.core.group.ledger.Header;
-import dev.stillframe.core.base.wire.Sha256;
-import dev.stillframe.core.group.catalog.Jars;
-import dev.stillframe.core.updates.block.Item;
-import dev.stillframe.core.group.catalog.Catalog;
+
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.updates.block.BlockRun;
-import dev.stillframe.core.group.state.Draft;
-import dev.stillframe.core.updates.block.Commands;
+import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Changes;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.ledger.Tally;
+import dev.stillframe.core.group.state.Draft;
+import dev.stillframe.core.updates.block.Block;
+import dev.stillframe.core.updates.block.BlockRun;
+import dev.stillframe.core.updates.block.Commands;
+import dev.stillframe.core.updates.block.Effect;
+import dev.stillframe.core.updates.block.Execution;
+import dev.stillframe.core.updates.block.Item;
+import java.security.MessageDigest;
 
 /** One run of an entry of release 0.1.0. It writes straight to the tree, since the root depends on the order of the writes. */
 final class CommandBlock {

@@ -1,17 +1,18 @@
 package dev.stillframe.core.legacy;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
+
 import dev.stillframe.core.app.Program;
-import dev.stillframe.core.group.state.Rows;
-import dev.stillframe.core.group.ledger.Header;
-import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
-import dev.stillframe.core.updates.block.Commands;
-import dev.stillframe.core.updates.block.BlockRun;
+import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.BlockRun;
+import dev.stillframe.core.updates.block.Commands;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the log of release 0.1.0, whose entries hold commands and not outcomes. Each must come out exactly as it did then, byte for

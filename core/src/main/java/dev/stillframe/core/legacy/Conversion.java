@@ -1,23 +1,24 @@
 package dev.stillframe.core.legacy;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.function.ObjLongConsumer;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.consensus.Raft;
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.Regime;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.BlockRun;
+import dev.stillframe.core.updates.block.Commands;
+import dev.stillframe.core.updates.block.Item;
 import java.util.Arrays;
 import java.util.List;
-import dev.stillframe.core.group.ledger.StateKeys;
-import dev.stillframe.core.group.ledger.Regime;
-import dev.stillframe.core.updates.block.Item;
-import dev.stillframe.core.group.catalog.Catalog;
-import dev.stillframe.core.base.cluster.Limit;
-import dev.stillframe.core.group.ledger.Header;
-import dev.stillframe.core.updates.block.Commands;
-import dev.stillframe.core.group.state.Snapshot;
-import dev.stillframe.core.base.cluster.Version;
-import dev.stillframe.core.group.ledger.AppliedBlock;
-import dev.stillframe.core.updates.block.BlockRun;
-import dev.stillframe.core.group.consensus.Raft;
-import dev.stillframe.core.group.ledger.Ledger;
-import dev.stillframe.core.runtime.node.Node;
+import java.util.function.ObjLongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Brings a group's state from an earlier cluster version to this one. A leader does so before it takes any other work, in blocks that
@@ -30,9 +31,9 @@ public final class Conversion {
     private static final Logger LOG = LoggerFactory.getLogger(Conversion.class);
 
     /** The run by which a block names its messages. No step sends any. */
-private static final long NO_MESSAGES = 0;
+    private static final long NO_MESSAGES = 0;
 
-private final Node node;
+    private final Node node;
     private final Ledger ledger;
     private final Raft raft;
     private final ObjLongConsumer<BlockRun.Finished> logged;
@@ -66,8 +67,8 @@ private final Node node;
                 tip.stamp() + 1,
                 tip.header().tally().wallMicros(),
                 node.limits().micros(Limit.IDEMPOTENCY_MS),
-NO_MESSAGES,
-List.of());
+                NO_MESSAGES,
+                List.of());
         var run = new BlockRun(node.settings(), tip, raft.term(), opening, Catalog.EMPTY);
         if (advance(run)) {
             run.apply(new Item.Enter(new Regime(Version.CURRENT, run.regime().epoch())));

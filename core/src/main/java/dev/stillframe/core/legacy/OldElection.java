@@ -1,10 +1,11 @@
 package dev.stillframe.core.legacy;
+
 import dev.stillframe.core.across.rejoin.HistoryLoss;
-import dev.stillframe.core.group.ledger.AppliedBlock;
-import dev.stillframe.core.updates.block.BlockRun;
 import dev.stillframe.core.group.consensus.Raft;
+import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.BlockRun;
 
 /**
  * Under cluster version 2, a group went on after a forced election as if nothing had been lost. It must still rejoin the others. But
@@ -19,7 +20,8 @@ record OldElection(Node node, Ledger ledger) implements Step {
         if (run.regime().version() < FIRST_VERSION_THAT_NOTICES
                 && HistoryLoss.isUnnoticed(run.state(), term)
                 && !isRecent(term)) {
-            HistoryLoss.notice(run.state(), term, node.clock().now(), node.clock().now());
+            HistoryLoss.notice(
+                    run.state(), term, node.clock().now(), node.clock().now());
         }
         return true;
     }

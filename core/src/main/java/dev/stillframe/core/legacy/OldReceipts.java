@@ -1,25 +1,26 @@
 package dev.stillframe.core.legacy;
-import java.util.OptionalLong;
-import java.util.Objects;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.Map;
-import dev.stillframe.core.runtime.call.Result;
-import dev.stillframe.core.updates.block.ReadFrame;
-import dev.stillframe.core.updates.block.Fingerprint;
-import dev.stillframe.core.updates.block.Item;
-import dev.stillframe.core.updates.block.Identity;
-import dev.stillframe.core.updates.block.ReceiptBatch;
-import dev.stillframe.core.updates.block.Receipt;
-import dev.stillframe.core.updates.block.ReceiptId;
-import dev.stillframe.core.group.state.Entry;
-import dev.stillframe.core.group.state.Rows;
-import dev.stillframe.core.group.state.WritableRows;
+
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.runtime.call.Result;
 import dev.stillframe.core.updates.block.BlockRun;
+import dev.stillframe.core.updates.block.Fingerprint;
+import dev.stillframe.core.updates.block.Identity;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.ReadFrame;
+import dev.stillframe.core.updates.block.Receipt;
+import dev.stillframe.core.updates.block.ReceiptBatch;
+import dev.stillframe.core.updates.block.ReceiptId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
 
 /**
  * Receipts as release 0.1.0 stored them: a row for each, and for an idempotency key a second row that says when it was stored. A replay
@@ -31,8 +32,10 @@ record OldReceipts(int group) implements Step {
     private static final int MOST_FORGOTTEN = 4096;
 
     private static final int MOST_BYTES = 512 << 10;
-    private static final byte[] FIRST_ATTEMPT = StateKeys.Space.ATTEMPT_RECEIPTS.key().toBytes();
-    private static final byte[] FIRST_EXPIRY = StateKeys.Space.KEY_EXPIRIES.key().toBytes();
+    private static final byte[] FIRST_ATTEMPT =
+            StateKeys.Space.ATTEMPT_RECEIPTS.key().toBytes();
+    private static final byte[] FIRST_EXPIRY =
+            StateKeys.Space.KEY_EXPIRIES.key().toBytes();
 
     /** What the receipts of one batch have in common. */
     private record Origin(String shard, long height, long runningMicros) {}
@@ -52,7 +55,8 @@ record OldReceipts(int group) implements Step {
             byte[] key = in.bytes();
             Receipt receipt = read(Objects.requireNonNull(state.get(key), "an idempotency key has no receipt"));
             Decoder names = afterSpace(key);
-            var origin = new Origin(names.string(), receipt.height(), afterSpace(expiry.key()).i64());
+            var origin = new Origin(
+                    names.string(), receipt.height(), afterSpace(expiry.key()).i64());
             batches.computeIfAbsent(origin, _ -> new LinkedHashMap<>())
                     .put(ReceiptId.of(new Identity.Key(names.string())), receipt);
             state.delete(key);
@@ -62,7 +66,8 @@ record OldReceipts(int group) implements Step {
         }
         batches.forEach((origin, receipts) ->
                 run.apply(new Item.Inherit(origin.shard(), ReceiptBatch.of(receipts, true, origin.runningMicros()))));
-        return StateKeys.under(state, FIRST_ATTEMPT, 1).isEmpty() && StateKeys.under(state, FIRST_EXPIRY, 1).isEmpty();
+        return StateKeys.under(state, FIRST_ATTEMPT, 1).isEmpty()
+                && StateKeys.under(state, FIRST_EXPIRY, 1).isEmpty();
     }
 
     private static List<Entry> firstUnder(Rows state, byte[] prefix) {

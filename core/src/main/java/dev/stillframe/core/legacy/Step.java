@@ -1,4 +1,5 @@
 package dev.stillframe.core.legacy;
+
 import dev.stillframe.core.updates.block.BlockRun;
 
 /**

@@ -1,5 +1,4 @@
 package dev.stillframe.core.replica;
-import dev.stillframe.core.legacy.CommandLog;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Memory;
@@ -22,6 +21,7 @@ import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.group.work.ServiceJobs;
+import dev.stillframe.core.legacy.CommandLog;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
@@ -238,10 +238,10 @@ final class Applier {
         byte[] payload = raft.payload(height);
         if (Block.isOfFormatOne(payload, tip.header())) {
             BlockRun.Finished replayed = commandLog.run(payload, raft.termAt(height));
-if (replayed != null) {
-append(replayed, payload.length);
-}
-return replayed != null;
+            if (replayed != null) {
+                append(replayed, payload.length);
+            }
+            return replayed != null;
         }
         Block block = payload.length == 0 ? Block.emptyAfter(tip, raft.termAt(height)) : Block.parse(payload);
         if (!Arrays.equals(block.header().previous(), tip.digest())) {
@@ -252,7 +252,6 @@ return replayed != null;
         append(block, block.after(tip), payload.length);
         return true;
     }
-
 
     private void append(Block block, AppliedBlock applied, long payloadBytes) {
         if (deploymentHeight != ledger.tip().height()) {
@@ -403,8 +402,7 @@ return replayed != null;
                 node.now() < bulkUntil
                         ? settings.heapShareBytes(Limit.STATE_HEAP_PERCENT)
                         : ledger.newestState().bytes());
-        return (loggedBytes >= threshold
-                        || commandLog.wantsCheckpoint())
+        return (loggedBytes >= threshold || commandLog.wantsCheckpoint())
                 && !checkpoints.isSaving()
                 && mayServe()
                 && ledger.certified().height() >= raft.firstIndex()

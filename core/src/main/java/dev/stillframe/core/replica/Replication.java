@@ -1,5 +1,4 @@
 package dev.stillframe.core.replica;
-import dev.stillframe.core.legacy.Conversion;
 
 import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.wire.Encoder;
@@ -13,6 +12,7 @@ import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.work.ServiceJobs;
+import dev.stillframe.core.legacy.Conversion;
 import dev.stillframe.core.reads.read.Inquiries;
 import dev.stillframe.core.runtime.frame.Ask;
 import dev.stillframe.core.runtime.frame.Frames;
@@ -52,7 +52,7 @@ final class Replication implements Raft.Events {
     private final Node node;
     private final ServiceJobs jobs;
     private final EarlyCommands early;
-private final Conversion conversion;
+    private final Conversion conversion;
     private @Nullable Certifier certifier;
     private @Nullable Proposer proposer;
     private Replies replies;
@@ -77,7 +77,7 @@ private final Conversion conversion;
         this.replies = new Replies(node, leaders, -1);
         this.raft = Raft.open(node.settings(), node.host(), Applier.positionOf(base), this);
         this.applier = new Applier(node, ledger, catalogs, checkpoints, raft, jobs, this::rebuilt);
-this.conversion = new Conversion(node, ledger, raft, applier::append);
+        this.conversion = new Conversion(node, ledger, raft, applier::append);
         node.timers().refresh();
         this.clockSearch = new ClockSearch(node);
         this.clockPoll = new ClockPoll(node, ledger);
@@ -175,10 +175,10 @@ this.conversion = new Conversion(node, ledger, raft, applier::append);
                 && ledger.certified().header().term() == ledTerm
                 && clockPoll.isSure()
                 && clockSearch.settle(ledger.tip())) {
-if (Conversion.isDue(ledger.certified())) {
-conversion.turn();
-return;
-}
+            if (Conversion.isDue(ledger.certified())) {
+                conversion.turn();
+                return;
+            }
             proposer = new Proposer(
                     new Proposer.Parts(
                             node, ledger, raft, catalogs, inquiries, submissions, jobs, applier.receipts(), leaders),

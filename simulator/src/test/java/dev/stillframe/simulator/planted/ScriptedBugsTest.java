@@ -26,7 +26,7 @@ class ScriptedBugsTest {
                     FrameBugs.ALL,
                     GroupBugs.ALL,
                     HistoryBugs.ALL,
-LegacyBugs.ALL,
+                    LegacyBugs.ALL,
                     MessageBugs.ALL,
                     ReadBugs.ALL,
                     ShardBugs.ALL,

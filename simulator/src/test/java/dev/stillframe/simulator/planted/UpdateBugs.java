@@ -9,8 +9,8 @@ final class UpdateBugs {
                     new PlantedBug(
                             "Time: an update that calls reads sees its frame",
                             "updates/lead/UpdateAttempt.java",
-                            "new Try(frame, cut.timeAt(frame),",
-                            "new Try(frame, frame,"),
+                            "earlier, cut.timeAt(frame));",
+                            "earlier, frame);"),
                     "WallClockTest",
                     "aTimeThatAMajorityPutAheadComesRightAndStaysSo"),
             new ScriptedBug(
@@ -30,14 +30,14 @@ final class UpdateBugs {
                     new PlantedBug(
                             "Pace: a plain update goes between two tries of a frame",
                             "updates/lead/UpdateAttempt.java",
-                            "claim(cut, attempt, true);",
+                            "claims.lay(cut, attempt, reads, true, true);",
                             ""),
                     "HotAccountTest",
                     "nobodyWaitsLongAndEachItemIsPaidForOnce"),
             new ScriptedBug(
                     new PlantedBug(
                             "Pace: two tries wait for each other",
-                            "updates/lead/UpdateAttempt.java",
+                            "updates/lead/Yielding.java",
                             "(at != null || claim.frame() != yieldedFrame)",
                             "claim.frame() != yieldedFrame"),
                     "HotAccountTest",
@@ -118,7 +118,7 @@ final class UpdateBugs {
                     new PlantedBug(
                             "A claimant's reads go to a reader while a group is silent",
                             "updates/lead/UpdateAttempt.java",
-                            "return claiming && leading.inquiries()",
+                            "return claims.areLaid() && leading.inquiries()",
                             "return deadlineAt < 0 && leading.inquiries()"),
                     "UnrelatedSilenceTest",
                     "updatesInsideOneGroupAreNotStarved"),

@@ -1,32 +1,34 @@
 package dev.stillframe.simulator.scenario;
-import dev.stillframe.core.base.cluster.Version;
-import dev.stillframe.core.base.wire.Decoder;
-import dev.stillframe.core.group.ledger.Header;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import dev.stillframe.core.group.catalog.Deployment;
+
 import dev.stillframe.core.across.backup.Founding;
-import dev.stillframe.core.group.state.Rows;
-import dev.stillframe.core.group.consensus.Raft;
-import dev.stillframe.core.base.cluster.NextEpoch;
-import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
-import dev.stillframe.core.updates.submit.Command;
-import dev.stillframe.simulator.Machine;
+import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.consensus.Raft;
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedBackup;
 import dev.stillframe.simulator.SimulatedCluster;
-import dev.stillframe.core.app.TestJars;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group converts an earlier release's state before it takes work, whatever befalls its replicas meanwhile. */
 class ConversionTest {
@@ -59,7 +61,8 @@ class ConversionTest {
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void everyKeyMessageAndRowOutlastsFaultsInTheMiddle(long seed) {
         var random = new SplittableRandom(seed);
-        SimulatedCluster cluster = withKeys(random.nextInt(3) == 0 ? 1 : 3, Limits.DEFAULTS, seed).stopped(1);
+        SimulatedCluster cluster =
+                withKeys(random.nextInt(3) == 0 ? 1 : 3, Limits.DEFAULTS, seed).stopped(1);
         var stage = new Stage(cluster);
         Map<Stage.Reply, Integer> retries = new LinkedHashMap<>();
         List<Stage.Reply> reads = new ArrayList<>();
@@ -67,8 +70,13 @@ class ConversionTest {
         for (int round = 0; round < ROUNDS; round++) {
             cluster.machines().forEach(Machine::start);
             int group = random.nextInt(2);
-cluster.timeline().runUntil(() -> cluster.leader(group).filter(ConversionTest::isConverting).isPresent(), 3_000_000);
-Machine leader = cluster.awaitLeader(group);
+            cluster.timeline()
+                    .runUntil(
+                            () -> cluster.leader(group)
+                                    .filter(ConversionTest::isConverting)
+                                    .isPresent(),
+                            3_000_000);
+            Machine leader = cluster.awaitLeader(group);
             int key = random.nextInt(KEYS);
             retries.put(stage.startUpdate(leader.node(), "accounts.add", key % ACCOUNTS, "k" + key), key);
             reads.add(stage.startRead(leader.node(), "accounts.sum", key % ACCOUNTS));
@@ -84,19 +92,21 @@ Machine leader = cluster.awaitLeader(group);
         stage.runFor(3_000);
 
         assertThat(interrupted).as("conversions that a fault has interrupted").isPositive();
-        retries.forEach((reply, key) -> assertThat(stage.await(reply).outcome())
-                .isIn(replyTo(key), "unavailable", "outcome_unknown"));
-        reads.forEach(reply -> assertThat(stage.await(reply).outcome())
-                .isIn("" + KEYS / ACCOUNTS, "unavailable", "outcome_unknown"));
+        retries.forEach((reply, key) ->
+                assertThat(stage.await(reply).outcome()).isIn(replyTo(key), "unavailable", "outcome_unknown"));
+        reads.forEach(reply ->
+                assertThat(stage.await(reply).outcome()).isIn("" + KEYS / ACCOUNTS, "unavailable", "outcome_unknown"));
         assertWhole(stage);
     }
 
     @Test
     void theKeysThenExpireAndLeaveNothing() {
-        Stage stage = withKeys(3, Limits.DEFAULTS.with(Limit.IDEMPOTENCY_MS, 10_000), 1).start();
+        Stage stage = withKeys(3, Limits.DEFAULTS.with(Limit.IDEMPOTENCY_MS, 10_000), 1)
+                .start();
         assertThat(keyBytes(stage)).isGreaterThan(KEYS / 4 * 1_000);
         stage.runFor(7_000);
-        assertThat(stage.await(stage.startUpdate(0, "accounts.add", 0, "k0")).outcome()).isEqualTo(replyTo(0));
+        assertThat(stage.await(stage.startUpdate(0, "accounts.add", 0, "k0")).outcome())
+                .isEqualTo(replyTo(0));
 
         stage.runFor(5_000);
 
@@ -108,7 +118,8 @@ Machine leader = cluster.awaitLeader(group);
         Stage stage = withKeys(3, Limits.DEFAULTS, 1).start();
         stage.administer(0, 1, new Command.MoveShard("accounts-1", 0)).body();
         stage.runFor(3_000);
-        assertThat(stage.cluster.machine(0).replica().catalog().groupOf("accounts-1", 1)).isZero();
+        assertThat(stage.cluster.machine(0).replica().catalog().groupOf("accounts-1", 1))
+                .isZero();
         var backup = new SimulatedBackup(stage.cluster, List.of(stage.cluster.machine(0), stage.cluster.machine(3)));
         stage.cluster.await("a backup", backup::isFinished);
 
@@ -118,7 +129,10 @@ Machine leader = cluster.awaitLeader(group);
     @Test
     void aRemovalThatWasGivenUpEndsWithItsEpoch() {
         Stage stage = new FirstRelease(JAR, 4)
-                .put(3, StateKeys.Space.RETIRED.key().toBytes(), new Encoder().i64(1).toBytes())
+                .put(
+                        3,
+                        StateKeys.Space.RETIRED.key().toBytes(),
+                        new Encoder().i64(1).toBytes())
                 .start();
         Topology next = NextEpoch.addGroups(stage.cluster.topology(), 1);
         stage.cluster.foundGroupsFrom(stage.cluster.machine(0));
@@ -129,18 +143,22 @@ Machine leader = cluster.awaitLeader(group);
         stage.administer(0, 1, new Command.MoveShard("accounts-1", 3)).body();
         stage.runFor(3_000);
 
-        assertThat(stage.cluster.machine(0).replica().catalog().groupOf("accounts-1", 1)).isEqualTo(3);
+        assertThat(stage.cluster.machine(0).replica().catalog().groupOf("accounts-1", 1))
+                .isEqualTo(3);
     }
 
     @Test
     void aGroupThatWentOnAfterAForcedElectionRejoinsWithNoTimeLost() {
-        SimulatedCluster cluster = new FirstRelease(JAR, 2).update("accounts.add", 0, "k").stopped(Raft.TERMS_IN_ERA);
+        SimulatedCluster cluster =
+                new FirstRelease(JAR, 2).update("accounts.add", 0, "k").stopped(Raft.TERMS_IN_ERA);
         cluster.machines().forEach(Machine::start);
         cluster.awaitReady();
         long frame = cluster.machine(0).clocks().trueWallMicros() - 4_000_000;
 
-        Rows state = Founding.checkpointOf(cluster.machine(0).replica().founding()).state();
-        assertThat(Deployment.of(state.get(Deployment.key())).lost()).noneMatch(lost -> lost.after() < frame && frame <= lost.until());
+        Rows state =
+                Founding.checkpointOf(cluster.machine(0).replica().founding()).state();
+        assertThat(Deployment.of(state.get(Deployment.key())).lost())
+                .noneMatch(lost -> lost.after() < frame && frame <= lost.until());
         assertThat(new Stage(cluster).update(0, "accounts.add", 0).code()).isEqualTo("ok");
     }
 
@@ -178,11 +196,16 @@ Machine leader = cluster.awaitLeader(group);
                     .mapToObj(key -> stage.startUpdate(0, "accounts.add", key % ACCOUNTS, "k" + key))
                     .toList();
             for (int i = 0; i < retries.size(); i++) {
-                assertThat(stage.await(retries.get(i)).outcome()).as("key %d", from + i).isEqualTo(replyTo(from + i));
+                assertThat(stage.await(retries.get(i)).outcome())
+                        .as("key %d", from + i)
+                        .isEqualTo(replyTo(from + i));
             }
         }
-        assertThat(stage.await(stage.startUpdate(0, "accounts.add", " 0", "k0")).outcome()).isEqualTo(replyTo(0));
-        assertThat(IntStream.range(0, ACCOUNTS)).map(id -> stage.read(0, "accounts.sum", id).outcome()).containsOnly("" + KEYS / ACCOUNTS);
+        assertThat(stage.await(stage.startUpdate(0, "accounts.add", " 0", "k0")).outcome())
+                .isEqualTo(replyTo(0));
+        assertThat(IntStream.range(0, ACCOUNTS))
+                .map(id -> stage.read(0, "accounts.sum", id).outcome())
+                .containsOnly("" + KEYS / ACCOUNTS);
         assertThat(stage.read(0, "audit.seen", "{}").outcome()).isEqualTo("" + KEYS);
         stage.assertUnharmed();
     }

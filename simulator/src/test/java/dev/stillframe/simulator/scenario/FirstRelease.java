@@ -1,33 +1,34 @@
 package dev.stillframe.simulator.scenario;
-import java.util.function.Consumer;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import dev.stillframe.core.group.log.Vote;
-import dev.stillframe.core.group.log.Log;
-import dev.stillframe.simulator.Machine;
-import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.updates.block.Commands;
-import dev.stillframe.core.updates.block.Inputs;
-import dev.stillframe.core.updates.block.Fingerprint;
-import dev.stillframe.core.updates.block.Identity;
-import dev.stillframe.core.app.ServiceMethod;
-import dev.stillframe.core.group.catalog.Shard;
-import dev.stillframe.core.runtime.call.Request;
+
 import dev.stillframe.core.app.InvalidApplication;
-import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Placement;
-import dev.stillframe.simulator.SimulatedCluster;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.log.Log;
+import dev.stillframe.core.group.log.Vote;
+import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.Worker;
+import dev.stillframe.core.updates.block.Commands;
+import dev.stillframe.core.updates.block.Fingerprint;
+import dev.stillframe.core.updates.block.Identity;
+import dev.stillframe.core.updates.block.Inputs;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Writes the logs of commands that release 0.1.0 would have left. A cluster replays and converts them when it starts. */
 final class FirstRelease {
@@ -60,12 +61,16 @@ final class FirstRelease {
         stamp = cluster.machine(0).clocks().trueWallMicros() - AGE_MICROS;
         try {
             Program program = Program.loadAccepted(jar, 1);
-            code = new Placement(new Release(program.name(), Release.versionOf(jar), 1), program, topology.foundingGroups());
+            code = new Placement(
+                    new Release(program.name(), Release.versionOf(jar), 1), program, topology.foundingGroups());
         } catch (InvalidApplication e) {
             throw new AssertionError(e);
         }
         // Release 0.2.0 began the list of past versions, by which this jar is known to be the first.
-for (Item item : List.of(new Item.Install(code.release(), jar), new Item.Retire(code.release()), new Item.Activate(code.release()))) {
+        for (Item item : List.of(
+                new Item.Install(code.release(), jar),
+                new Item.Retire(code.release()),
+                new Item.Activate(code.release()))) {
             topology.groupNumbers().forEach(group -> add(group, item));
             endBlocks();
         }
@@ -77,7 +82,8 @@ for (Item item : List.of(new Item.Install(code.release(), jar), new Item.Retire(
         byte[] json = argument.toString().replace('\'', '"').getBytes(StandardCharsets.UTF_8);
         Request request = Request.update(name[0], name[1], json, idempotencyKey);
         List<Shard> named = code.shards()
-                .filter(shard -> shard.name().equals(name[0]) || shard.service().name().equals(name[0]))
+                .filter(shard ->
+                        shard.name().equals(name[0]) || shard.service().name().equals(name[0]))
                 .toList();
         ServiceMethod method = named.getFirst().service().method(name[1]);
         Object value = method.argument().fromJson(json);
@@ -90,7 +96,15 @@ for (Item item : List.of(new Item.Install(code.release(), jar), new Item.Retire(
                         Fingerprint.UNSALTED,
                         Fingerprint.hash(Fingerprint.UNSALTED, request, json),
                         Fingerprint.hash(Fingerprint.UNSALTED, request, stored));
-        add(shard.group(), new Item.Call(shard.name(), name[1], stored, request.caller(), identity, new Inputs(stamp, null, List.of(), null)));
+        add(
+                shard.group(),
+                new Item.Call(
+                        shard.name(),
+                        name[1],
+                        stored,
+                        request.caller(),
+                        identity,
+                        new Inputs(stamp, null, List.of(), null)));
         return this;
     }
 
@@ -104,7 +118,9 @@ for (Item item : List.of(new Item.Install(code.release(), jar), new Item.Retire(
     void endBlocks() {
         long keyLifeMicros = cluster.limits().micros(Limit.IDEMPOTENCY_MS);
         gathered.forEach((group, items) -> logs.computeIfAbsent(group, _ -> new ArrayList<>())
-                .add(new Commands(1, stamp, stamp, keyLifeMicros, 0, items).write(new Encoder()).toBytes()));
+                .add(new Commands(1, stamp, stamp, keyLifeMicros, 0, items)
+                        .write(new Encoder())
+                        .toBytes()));
         gathered.clear();
         stamp += BLOCK_MICROS;
     }

@@ -1,13 +1,15 @@
 package dev.stillframe.simulator.scenario;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.stillframe.core.updates.submit.Command;
-import dev.stillframe.core.base.cluster.Topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.app.TestJars;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.updates.submit.Command;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** An idempotency key from before cluster version 3 names neither its shard key nor its method, and still runs its update once. */
 class OldKeysTest {
@@ -30,7 +32,9 @@ class OldKeysTest {
 
     @Test
     void itServesOnlyItsOwnCall() {
-        stage = new FirstRelease(JAR, 1).update("accounts.pay", payment(1, 5), "old").start();
+        stage = new FirstRelease(JAR, 1)
+                .update("accounts.pay", payment(1, 5), "old")
+                .start();
         String fresh = outcome(payment(1, 5), "new");
         String first = outcome(payment(1, 5), "old");
 

@@ -1,9 +1,10 @@
 package dev.stillframe.simulator.scenario;
-import org.junit.jupiter.api.Test;
-import dev.stillframe.core.base.cluster.Topology;
+
+import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Topology;
+import org.junit.jupiter.api.Test;
 
 /** Before cluster version 3, an update could store a row that its own code cannot read back. */
 class OldRowsTest {

@@ -25,7 +25,10 @@ class OldTimersTest {
 
     @Test
     void aSplitWaitsOnlyForOldTimersToOtherShards() {
-        Stage stage = new FirstRelease(JAR, 2).update("bills.later", "'ann'", null).update("bills.remind", "'ann'", null).start();
+        Stage stage = new FirstRelease(JAR, 2)
+                .update("bills.later", "'ann'", null)
+                .update("bills.remind", "'ann'", null)
+                .start();
         assertThat(stage.update(0, "bills-0.sweep", "'bob'").code()).isEqualTo("ok");
 
         assertThat(RowOwnerTest.split(stage)).contains("timers from before `stillframe upgrade`");
@@ -44,7 +47,9 @@ class OldTimersTest {
                 """;
         byte[] keeping = TestJars.compile(
                 source.formatted("return cx.sendAt(cx.now().plusSeconds(20), Bills::expire, tenant);"));
-        Stage stage = new FirstRelease(keeping, 2).update("bills.later", "'ann'", null).start();
+        Stage stage = new FirstRelease(keeping, 2)
+                .update("bills.later", "'ann'", null)
+                .start();
         stage.cluster.deploy(TestJars.compile(source.formatted("return 0;")), 1);
 
         assertThat(RowOwnerTest.split(stage)).contains("timers from before `stillframe upgrade`");
@@ -56,7 +61,8 @@ class OldTimersTest {
     /** Each group counts its own ids, so a merge could put a new timer before the old ones, where no search would find them. */
     @Test
     void aMergeDoesNotHideOldTimersFromALaterSplit() {
-        Stage stage = new FirstRelease(JAR, 2).update("bills-1.sweep", "'ann'", null).start();
+        Stage stage =
+                new FirstRelease(JAR, 2).update("bills-1.sweep", "'ann'", null).start();
         assertThat(stage.update(0, "bills-0.sweep", "'bob'").code()).isEqualTo("ok");
         stage.administer(0, 1, new Command.MoveShard("bills-1", 0)).body();
         stage.runFor(2_000);

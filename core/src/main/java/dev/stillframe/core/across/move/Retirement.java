@@ -92,7 +92,7 @@ public final class Retirement {
         if (row == null) {
             return -1;
         }
-        return  new Decoder(row, Long.BYTES, Long.BYTES).i64();
+        return new Decoder(row, Long.BYTES, Long.BYTES).i64();
     }
 
     /**

@@ -61,7 +61,7 @@ public final class ShardRows {
 
     /** Such rows get new keys in a new group, and expire there by themselves. */
     public static boolean isReceipt(byte[] key) {
-        return startsWith(key, RECEIPTS) ;
+        return startsWith(key, RECEIPTS);
     }
 
     /** The shard under whose name a row of idempotency keys lies. */
@@ -95,7 +95,6 @@ public final class ShardRows {
         return page;
     }
 
-
     /** About {@code mostBytes} of its rows, counting a little for each, from a key on. */
     Page page(Rows state, byte[] from, long mostBytes) {
         List<Entry> rows = new ArrayList<>();
@@ -103,7 +102,7 @@ public final class ShardRows {
         for (byte[] prefix : prefixes) {
             byte[] start = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
             byte[] end = StateKeys.after(prefix);
-            while ( Arrays.compareUnsigned(start, end) < 0) {
+            while (Arrays.compareUnsigned(start, end) < 0) {
                 if (leftBytes <= 0) {
                     return new Page(rows, start);
                 }

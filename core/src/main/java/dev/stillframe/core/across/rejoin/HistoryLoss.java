@@ -31,7 +31,6 @@ public record HistoryLoss(long era, long noticedAt) {
         return eraOf(term) != of(state).era();
     }
 
-
     /** {@code keptUntil} is the stamp up to which the group has kept all that it showed. */
     public static void notice(WritableRows state, long term, long keptUntil, long now) {
         state.put(key(), new Encoder().varint(eraOf(term)).i64(now).toBytes());

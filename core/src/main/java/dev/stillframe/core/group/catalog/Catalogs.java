@@ -43,11 +43,11 @@ public final class Catalogs {
     }
 
     /** Loads jars in place of the host. */
-public interface Loader {
-Program load(byte[] jar, int spread) throws InvalidApplication;
-}
+    public interface Loader {
+        Program load(byte[] jar, int spread) throws InvalidApplication;
+    }
 
-private final Owner owner = Owner.current();
+    private final Owner owner = Owner.current();
     private final Node node;
     private final NewestRows newest;
     private final @Nullable Loader loader;
@@ -73,18 +73,18 @@ private final Owner owner = Owner.current();
     }
 
     private Catalogs(Node node, NewestRows newest, @Nullable Loader loader) {
-this.loader = loader;
+        this.loader = loader;
         this.node = node;
         this.newest = newest;
         this.loaded = new LoadedReleases(node.settings().heapBytes() / 100 * SPARE_HEAP_PERCENT);
     }
 
     /** Another, for the same jars, that shares no code with this one. */
-public Catalogs loadingBy(Loader other) {
-return new Catalogs(node, newest, other);
-}
+    public Catalogs loadingBy(Loader other) {
+        return new Catalogs(node, newest, other);
+    }
 
-/** From any thread, with no lock. Null until the replica's thread has had the row's code from {@link #of}. */
+    /** From any thread, with no lock. Null until the replica's thread has had the row's code from {@link #of}. */
     public @Nullable Catalog ifLoaded(byte @Nullable [] row) {
         return row == null ? Catalog.EMPTY : catalogs.get(ByteBuffer.wrap(row));
     }
@@ -235,7 +235,7 @@ return new Catalogs(node, newest, other);
     /** From any thread. A jar that has been accepted is not held to the budget for new ones. */
     public Program loadAccepted(byte[] jar, int spread) throws InvalidApplication {
         if (loader != null) {
-return loader.load(jar, spread);
+            return loader.load(jar, spread);
         }
         try {
             return node.host().load(jar, spread);

@@ -60,7 +60,7 @@ public final class BlockRun {
     private final long stamp;
     private final long runningMicros;
     private final Snapshot base;
-private final WritableRows draft;
+    private final WritableRows draft;
 
     private final Receipts receipts;
     private final WritableRows recorded = new RecordedRows();
@@ -79,12 +79,18 @@ private final WritableRows draft;
 
     /** {@code catalog} is the code of the previous state. The items of {@code opening} are not applied. */
     public BlockRun(Settings settings, AppliedBlock previous, long term, Commands opening, Catalog catalog) {
-this(settings, previous, term, opening, catalog, new Overlay(previous.knownState()));
-}
+        this(settings, previous, term, opening, catalog, new Overlay(previous.knownState()));
+    }
 
-/** One that writes to the caller's copy of the previous state. The caller then makes the block, in place of {@link #finish}. */
-public BlockRun(Settings settings, AppliedBlock previous, long term, Commands opening, Catalog catalog, WritableRows draft) {
-Tally before = previous.header().tally();
+    /** One that writes to the caller's copy of the previous state. The caller then makes the block, in place of {@link #finish}. */
+    public BlockRun(
+            Settings settings,
+            AppliedBlock previous,
+            long term,
+            Commands opening,
+            Catalog catalog,
+            WritableRows draft) {
+        Tally before = previous.header().tally();
         this.settings = settings;
         this.previous = previous;
         this.term = term;
@@ -193,21 +199,21 @@ Tally before = previous.header().tally();
     }
 
     /** Notes that the caller has deleted idempotency keys that counted for so much. */
-public void releaseKeyBytes(long bytes) {
-receipts.count(-bytes);
-}
+    public void releaseKeyBytes(long bytes) {
+        receipts.count(-bytes);
+    }
 
-/** Adds a jar's installation, without the jar, to what {@code stillframe log} shows. */
-public void show(Item.Install install) {
-Item.write(new Item.Install(install.release(), new byte[0]), shown);
-}
+    /** Adds a jar's installation, without the jar, to what {@code stillframe log} shows. */
+    public void show(Item.Install install) {
+        Item.write(new Item.Install(install.release(), new byte[0]), shown);
+    }
 
-/** What {@code stillframe log} shows of the block. */
-public byte[] shown() {
-return shown.toBytes();
-}
+    /** What {@code stillframe log} shows of the block. */
+    public byte[] shown() {
+        return shown.toBytes();
+    }
 
-/** The receipt of an earlier copy of an update. {@code view} is of the previous height. */
+    /** The receipt of an earlier copy of an update. {@code view} is of the previous height. */
     public @Nullable Receipt findReceipt(ReceiptIndex index, ReceiptIndex.View view, String shard, Identity identity) {
         ReceiptTable shelf = ReceiptTable.of(shard, identity);
         ReceiptId id = receipts.idOf(identity);
@@ -306,14 +312,14 @@ return shown.toBytes();
 
     /** Applies an update, given its last run, or null if it failed without one. */
     public Effect commit(Item.Update item, @Nullable Execution execution) {
-Effect effect = commitWithoutReceipt(item, execution);
-if (item instanceof Item.Call call) {
-receipts.add(call.shard(), call.identity(), receiptOf(call, execution, effect.result()));
-}
-return effect;
-}
+        Effect effect = commitWithoutReceipt(item, execution);
+        if (item instanceof Item.Call call) {
+            receipts.add(call.shard(), call.identity(), receiptOf(call, execution, effect.result()));
+        }
+        return effect;
+    }
 
-public Effect commitWithoutReceipt(Item.Update item, @Nullable Execution execution) {
+    public Effect commitWithoutReceipt(Item.Update item, @Nullable Execution execution) {
         Result result = item.inputs().failure();
         List<Effect.Sent> sent = new ArrayList<>();
         long maker = Letter.ANY_MAKER;
@@ -325,7 +331,8 @@ public Effect commitWithoutReceipt(Item.Update item, @Nullable Execution executi
             // Only in a replay. The digest will differ from the leader's, and this replica will rebuild.
             result = new Failure(Code.SERVICE_ERROR, "the update did not run as it did on the leader");
         }
-        if (item instanceof Item.Delivery delivery) { acknowledge(delivery.message(), result, maker, sent);
+        if (item instanceof Item.Delivery delivery) {
+            acknowledge(delivery.message(), result, maker, sent);
         }
         items.add(item);
         checks = updates < checks.length ? checks : Arrays.copyOf(checks, 2 * updates);
@@ -369,7 +376,8 @@ public Effect commitWithoutReceipt(Item.Update item, @Nullable Execution executi
         var overlay = (Overlay) draft;
         Changes changes = overlay.changes(key -> !StateKeys.isInternal(key));
         Changes internal = overlay.changes(StateKeys::isInternal);
-        AppliedBlock.Outcome outcome = new AppliedBlock.Application(base, List.of(changes, internal)).run(isRoomy(settings, base));
+        AppliedBlock.Outcome outcome =
+                new AppliedBlock.Application(base, List.of(changes, internal)).run(isRoomy(settings, base));
         byte[] log = shown();
         var header = new Header(
                 Header.FORMAT,
@@ -385,7 +393,6 @@ public Effect commitWithoutReceipt(Item.Update item, @Nullable Execution executi
         return new Finished(new Block(header, log, internal, changes), outcome);
     }
 
-
     /** A block that has run, and the state that it left. */
     public record Finished(Block block, AppliedBlock.Outcome outcome, AppliedBlock applied) {
         public Finished(Block block, AppliedBlock.Outcome outcome) {
@@ -394,8 +401,8 @@ public Effect commitWithoutReceipt(Item.Update item, @Nullable Execution executi
     }
 
     private Tally close() {
-receipts.sweep(previous.header().tally().runningMicros(), expiredUpTo(), opening.keyLifeMicros());
-receipts.storeGathered();
+        receipts.sweep(previous.header().tally().runningMicros(), expiredUpTo(), opening.keyLifeMicros());
+        receipts.storeGathered();
         if (oldestLeap != null && oldestLeap.untilRunningMicros() <= runningMicros) {
             oldestLeap.forget(draft);
         }

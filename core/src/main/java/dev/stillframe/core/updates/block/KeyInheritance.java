@@ -26,7 +26,7 @@ public final class KeyInheritance {
      */
     public static List<Item> bequeath(Entry row, List<String> heirs, LongFunction<String> ownerOf) {
         byte[] bundle = row.value();
-if (!ReceiptBatch.isSalted(bundle)) {
+        if (!ReceiptBatch.isSalted(bundle)) {
             return heirs.stream()
                     .<Item>map(heir -> new Item.Adopt(heir, bundle))
                     .toList();
@@ -46,16 +46,16 @@ if (!ReceiptBatch.isSalted(bundle)) {
     public static long bytesForEveryHeir(Rows state, String shard, int group) {
         long bytes = 0;
         byte[] from = new ReceiptTable(shard, true).prefix();
-            byte[] end = StateKeys.after(from);
-            List<Entry> page = state.scan(from, end, Integer.MAX_VALUE, PAGE_BYTES, false);
-            while (!page.isEmpty()) {
-                for (Entry row : page) {
-                    bytes += ReceiptBatch.isSalted(row.value()) ? 0 : ReceiptBatch.heapBytes(row.key(), row.value());
-                }
-                from = Range.of(page.getLast().key()).to();
-                page = state.scan(from, end, Integer.MAX_VALUE, PAGE_BYTES, false);
+        byte[] end = StateKeys.after(from);
+        List<Entry> page = state.scan(from, end, Integer.MAX_VALUE, PAGE_BYTES, false);
+        while (!page.isEmpty()) {
+            for (Entry row : page) {
+                bytes += ReceiptBatch.isSalted(row.value()) ? 0 : ReceiptBatch.heapBytes(row.key(), row.value());
             }
-return bytes;
+            from = Range.of(page.getLast().key()).to();
+            page = state.scan(from, end, Integer.MAX_VALUE, PAGE_BYTES, false);
+        }
+        return bytes;
     }
 
     /** Takes the keys out of a bundle's row that have shard keys which its shard does not own, if there are any. */

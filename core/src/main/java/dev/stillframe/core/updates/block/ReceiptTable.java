@@ -37,8 +37,8 @@ public record ReceiptTable(String shard, boolean keyed) {
     public static Map<String, Long> keyBytesOf(Snapshot state) {
         Map<String, Long> bytes = new HashMap<>();
         for (String shard : StateKeys.firstNames(state, spaceOf(true))) {
-bytes.put(shard, bytesUnder(state, new ReceiptTable(shard, true).prefix()));
-}
+            bytes.put(shard, bytesUnder(state, new ReceiptTable(shard, true).prefix()));
+        }
         return bytes;
     }
 
@@ -58,7 +58,6 @@ bytes.put(shard, bytesUnder(state, new ReceiptTable(shard, true).prefix()));
     public byte[] prefix() {
         return spaceOf(keyed).key().string(shard).toBytes();
     }
-
 
     /** Its first rows from a height on, and about {@code maxBytes} of them. */
     public List<Entry> from(Rows state, long height, int limit, long maxBytes) {

@@ -1,17 +1,17 @@
 package dev.stillframe.core.updates.lead;
-import dev.stillframe.core.group.state.Snapshot;
-import dev.stillframe.core.base.cluster.Version;
 
 import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.run.Logged;
+import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.group.work.Guard;
 import dev.stillframe.core.group.work.Subject;
@@ -127,11 +127,11 @@ public final class BlockBuilder {
         this.run = new BlockRun(node.settings(), previous, leading.term(), opening, catalog);
         this.keyRoom = new KeyRoom(node.settings(), run, previous.state());
         if (run.regime().version() != Version.CURRENT) {
-// Any other state has been converted before its group has a leader that takes work.
-if (!Arrays.equals(previous.header().root(), Snapshot.EMPTY.rootHash())) {
-throw new IllegalStateException("only the first block of a new group may enter the cluster version");
-}
-add(new Item.Enter(new Regime(Version.CURRENT, run.regime().epoch())));
+            // Any other state has been converted before its group has a leader that takes work.
+            if (!Arrays.equals(previous.header().root(), Snapshot.EMPTY.rootHash())) {
+                throw new IllegalStateException("only the first block of a new group may enter the cluster version");
+            }
+            add(new Item.Enter(new Regime(Version.CURRENT, run.regime().epoch())));
         }
         this.time = BlockTime.correct(previous.stamp(), run, node);
         if (run.hasLeapt()) {

@@ -46,8 +46,7 @@ public final class StateQuota {
 
     private static final int SHORT_QUEUE_BYTES = 64 << 10;
 
-    private static final List<Space> PASSING = List.of(
-            Space.OUTGOING, Space.KEYED_BUNDLES, Space.ATTEMPT_BUNDLES);
+    private static final List<Space> PASSING = List.of(Space.OUTGOING, Space.KEYED_BUNDLES, Space.ATTEMPT_BUNDLES);
 
     private StateQuota() {}
 

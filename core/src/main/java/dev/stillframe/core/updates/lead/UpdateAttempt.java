@@ -1,15 +1,11 @@
 package dev.stillframe.core.updates.lead;
 
-import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
-import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.LostTime;
-import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.reads.chain.Conclusion;
-import dev.stillframe.core.reads.chain.OwnReadings;
 import dev.stillframe.core.reads.chain.Question;
 import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.reads.chain.Trail;
@@ -22,33 +18,22 @@ import dev.stillframe.core.runtime.call.Result;
 import dev.stillframe.core.runtime.frame.Verdict;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
-import dev.stillframe.core.updates.block.Answers;
 import dev.stillframe.core.updates.block.Execution;
 import dev.stillframe.core.updates.block.Inputs;
 import dev.stillframe.core.updates.block.ReadFrame;
 import dev.stillframe.core.updates.block.Task;
 import dev.stillframe.core.updates.block.Transaction;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tries of one update. A try runs the update, starts the reads that it asks for at one frame, and runs it again as
+ * The tries of one update. A {@link Try} runs the update, starts the reads that it asks for at one frame, and runs it again as
  * their answers come. It succeeds if its catalog and its {@link Premises} are unchanged since that frame.
  */
-public final class UpdateAttempt implements Answers {
-    /** The recorded answers of one update, as a multiple of the limit on one value. */
-    private static final int ANSWER_VALUES = 4;
+public final class UpdateAttempt {
 
     /** Groups' times of day differ by less than this, unless some group's clocks are wrong. */
     private static final long NEAR_MICROS = 1_000_000;
@@ -56,58 +41,7 @@ public final class UpdateAttempt implements Answers {
     /** A run that can go into the block. */
     public record Ready(Execution execution, Inputs inputs) {}
 
-    private record Ran(Task task, Execution execution) {}
-
-    /** The reads at one frame. An abandoned try's answers still arrive here, and nobody looks. */
-    private static final class Try {
-        final long frame;
-        final long timeMicros;
-        final Budget budget;
-        final Catalog catalog;
-        final OwnReadings ownReadings = new OwnReadings();
-        final Map<Question, Conclusion> answers = new HashMap<>();
-        final Set<Question> outstanding = new HashSet<>();
-        final Rounds rounds;
-
-        /** Answers that no run has asked for yet, and which so count toward none of its limits. */
-        final Map<Question, Conclusion> guessed = new HashMap<>();
-
-        /** Those of the outstanding reads that have been started, which only the replica's thread may look into. */
-        final Map<Question, Inquiries.Asked> started = new HashMap<>();
-
-        final BitSet awaited = new BitSet();
-        List<Range> calledReads = List.of();
-        boolean awaitsSilentGroup;
-
-        /** What its last run read, while that is not known to be in order. Another run would only end the same. */
-        @Nullable
-        ReadFrame unordered;
-
-        /** The group's count of ids when it last asked. */
-        long ids;
-
-        long answerBytes;
-        long heldBytes;
-
-        /** Of its questions and of the ranges that it has read, those that are not in {@link #heldBytes} yet. */
-        long uncountedBytes;
-
-        int countedReads;
-
-        /** Of its answers that wait at the turnstile. It belongs to the replica's thread. */
-        long arrivingBytes;
-
-        @Nullable
-        Failure refusal;
-
-        Try(long frame, long frameTimeMicros, Budget budget, Catalog catalog, Rounds.@Nullable Path earlier) {
-            this.rounds = new Rounds(catalog, earlier, frameTimeMicros);
-            this.catalog = catalog;
-            this.timeMicros = rounds.timeMicros();
-            this.frame = frame;
-            this.budget = budget;
-        }
-    }
+    private record Ran(Task task, Execution execution, List<Conclusion> used, Set<Question> missing) {}
 
     private final LeaderContext leading;
     private final Node node;
@@ -117,31 +51,23 @@ public final class UpdateAttempt implements Answers {
     /** At least what its group had sealed when the update arrived. */
     private final long sealedOnArrival;
 
-    /** Until when it waits for any claim. */
-    private final long patientUntil;
+    private final Claims claims = new Claims();
+    private final Yielding yielding;
 
-    private final List<Conclusion> used = new ArrayList<>();
-    private final Set<Question> missing = new LinkedHashSet<>();
+    /** Null until it first calls a read. */
     private @Nullable Try current;
+
+    /** What its last run that called reads has read itself. */
     private List<Range> reads = List.of();
 
-    /** What its lost tries rested on. A new try may come to those rows only after its calls. */
-    private Premises lost = Premises.NONE;
+    /** The answers that its last run took. */
+    private List<Conclusion> used = List.of();
 
     private Rounds.@Nullable Path earlier;
     private long earliestMicros;
 
-    /** When its present try began. */
-    private long begunAt;
-    /** Once it has lost a try, it claims what it read, so that a hot key cannot starve it. */
-    private boolean claiming;
     /** Whether its last attempt left it waiting. */
     private boolean waiting;
-    /** The frame of the last claim that it waited for. */
-    private long yieldedFrame = RecentWrites.NO_FRAME;
-
-    /** Until when it waits for claims on ids or the time, once it has begun to. */
-    private long yieldsTurnUntil = Long.MAX_VALUE;
 
     /** {@code after} is the stamp that the update depends on. */
     public UpdateAttempt(LeaderContext leading, long after, long deadlineAt) {
@@ -154,21 +80,20 @@ public final class UpdateAttempt implements Answers {
         this.node = leading.node();
         this.after = after;
         this.deadlineAt = deadlineAt;
-        // It keeps time for its commit and a reply that a silent group holds up, but always waits for a quick chain.
-        long allowed = deadlineAt - node.now();
-        this.patientUntil =
-                node.now() + Math.max(allowed / 5, allowed - 2 * node.limits().micros(Limit.HOLD_MS));
+        this.yielding = new Yielding(node, deadlineAt);
     }
 
     public boolean hasConflicted() {
-        return claiming;
+        return claims.areLaid();
     }
 
     /** Whether its try began longer ago than a silent group holds anything up, and it lays no claim. */
     public boolean hasLongAwaitedReads() {
-        return !claiming
-                && current != null
-                && node.now() - begunAt >= node.limits().micros(Limit.HOLD_MS);
+        return !claims.areLaid() && current != null && isOld(current);
+    }
+
+    private boolean isOld(Try attempt) {
+        return node.now() - attempt.begunAt >= node.limits().micros(Limit.HOLD_MS);
     }
 
     /** How many rounds of calls its try has started, each after the answers to the last. */
@@ -182,21 +107,19 @@ public final class UpdateAttempt implements Answers {
         return this;
     }
 
-    /** The calls that another trial of this update should guess, after this refusal. */
+    /** The calls that another attempt at this update should guess, after this refusal. */
     public Rounds.@Nullable Path pathAfter(Failure refusal) {
         boolean timedOut = refusal.code() == Code.DEADLINE || node.now() >= deadlineAt;
         Rounds.Path path = timedOut && current != null ? current.rounds.path() : null;
-        // A time is kept only while the tries get on, and not through an outage.
-        boolean stuck = current != null
-                && !current.rounds.hasGotOn()
-                && node.now() - begunAt >= node.limits().micros(Limit.HOLD_MS);
+        // Reuse cx.now() only while retries make progress, or a handler would see a stale time after an outage.
+        boolean stuck = current != null && !current.rounds.hasGotOn() && isOld(current);
         return path != null && stuck ? path.untimed() : path;
     }
 
     public long heldBytes() {
-        return bytesOf(lost.reads().size())
+        return TryMemory.bytesOf(claims.lost().reads().size())
                 + (earlier == null ? 0 : earlier.bytes())
-                + (current == null ? 0 : current.heldBytes);
+                + (current == null ? 0 : current.heldBytes());
     }
 
     public long frame() {
@@ -224,15 +147,11 @@ public final class UpdateAttempt implements Answers {
             earlier = current.rounds.path();
             begin(cut, cut.stamp());
         }
-        if (current != null && current.refusal != null) {
-            throw new Refusal(current.refusal);
-        }
-        Ready ready = current != null && awaitsOthers(current, cut) ? null : run(cut, maker);
+        Ready ready = current == null || isRunnable(current, cut) ? run(cut, maker) : null;
         waiting = ready == null;
-        // One that is ready claims for the rest of this block, so that the others of its frame get in behind it.
-        if (claiming && current != null) {
+        if (claims.areLaid() && current != null) {
             leading.claimants().add(this);
-            claim(cut, current, false);
+            claims.lay(cut, current, reads, waiting, false);
         }
         return ready;
     }
@@ -245,11 +164,19 @@ public final class UpdateAttempt implements Answers {
         }
     }
 
-    private boolean awaitsOthers(Try attempt, BlockBuilder cut) {
-        if (attempt.unordered != null && isInOrder(attempt.unordered, cut)) {
-            attempt.unordered = null;
-        }
-        return attempt.unordered != null || !attempt.outstanding.isEmpty();
+    private boolean isRunnable(Try attempt, BlockBuilder cut) throws Refusal {
+        return switch (attempt.state()) {
+            case RUNNABLE -> true;
+            case AWAITING_ANSWERS -> false;
+            case AWAITING_ORDER -> {
+                boolean inOrder = isInOrder(attempt.unordered(), cut);
+                if (inOrder) {
+                    attempt.foundInOrder();
+                }
+                yield inOrder;
+            }
+            case REFUSED -> throw new Refusal(attempt.refusal());
+        };
     }
 
     /** Begins its first try at the last block, if that suits, and starts its reads. {@code cut} will make no block. */
@@ -260,18 +187,7 @@ public final class UpdateAttempt implements Answers {
         Ran ran = execute(cut, maker, cut.timeAt(cut.previousStamp()));
         if (ran.execution().result() == null) {
             reads = ran.execution().transaction().reads();
-            Try attempt = begin(cut, cut.previousStamp());
-            askMissing(cut, attempt, ran.task());
-        }
-    }
-
-    private void claim(BlockBuilder cut, Try attempt, boolean carried) {
-        if (!attempt.awaitsSilentGroup) {
-            var read = new Premises(reads, attempt.calledReads, false, null);
-            for (Premises premises : List.of(read, lost.rows(), lost.turn())) {
-                Premises claimed = waiting ? premises : premises.shared();
-                cut.claim(new BlockBuilder.Claim(claimed, attempt.frame, attempt.awaited, carried));
-            }
+            begin(cut, cut.previousStamp()).ask(cut, ran.task(), ran.missing(), reads.size());
         }
     }
 
@@ -281,45 +197,10 @@ public final class UpdateAttempt implements Answers {
      */
     public void carryClaim(BlockBuilder cut) {
         Try attempt = Objects.requireNonNull(current);
-        attempt.awaitsSilentGroup = mayAwait(attempt, leading.hold()::isSilent);
-        for (int group : node.topology().groupNumbers()) {
-            attempt.awaited.set(group, mayAwait(attempt, other -> other == group));
-        }
+        claims.watch(attempt, node.topology().groupNumbers(), leading.hold()::isSilent);
         if (waiting) {
-            claim(cut, attempt, true);
+            claims.lay(cut, attempt, reads, true, true);
         }
-    }
-
-    @Override
-    public @Nullable Result to(Question question) {
-        Conclusion known = current == null ? null : current.answers.get(question);
-        if (known == null && current != null && !current.guessed.isEmpty()) {
-            known = takeGuess(current, question);
-        }
-        if (known == null) {
-            missing.add(question);
-            return null;
-        }
-        used.add(known);
-        return known.result();
-    }
-
-    /** Charges a guessed call to the try. One that does not fit is made again, and refused as any other. */
-    private @Nullable Conclusion takeGuess(Try attempt, Question question) {
-        Conclusion guess = attempt.guessed.remove(question);
-        if (guess == null) {
-            return null;
-        }
-        Budget spent = guess.spent();
-        long answerBytes = attempt.answerBytes + guess.result().size();
-        if (!attempt.budget.covers(spent) || answerBytes > mostAnswerBytes()) {
-            return null;
-        }
-        attempt.budget.add(-spent.subReads(), -spent.steps(), -spent.bytes());
-        attempt.answerBytes = answerBytes;
-        attempt.answers.put(question, guess);
-        attempt.rounds.repeat(question);
-        return guess;
     }
 
     /** A timer from a group whose time is a little ahead waits, or this shard's next update would be told an earlier time. */
@@ -330,8 +211,8 @@ public final class UpdateAttempt implements Answers {
 
     private boolean hasConflict(Try attempt) {
         return hasChanged(reads, attempt)
-                || hasChanged(lost.reads(), attempt)
-                || leading.recentWrites().haveChanged(attempt.calledReads, attempt.frame);
+                || hasChanged(claims.lost().reads(), attempt)
+                || leading.recentWrites().haveChanged(attempt.calledReads(), attempt.frame);
     }
 
     private boolean hasChanged(List<Range> ranges, Try attempt) {
@@ -340,13 +221,9 @@ public final class UpdateAttempt implements Answers {
 
     /** A jump of the cluster clock takes a frame out of every group's window, though a new one can be served. */
     private boolean wasOutrunByTheClock(Try attempt, BlockBuilder cut) {
-        return attempt.refusal != null
-                && attempt.refusal.code() == Code.UNAVAILABLE
+        return attempt.state() == Try.State.REFUSED
+                && attempt.refusal().code() == Code.UNAVAILABLE
                 && cut.stamp() - attempt.frame > node.limits().micros(Limit.SNAPSHOT_WINDOW_MS);
-    }
-
-    private static boolean mayAwait(Try attempt, IntPredicate groups) {
-        return attempt.started.values().stream().anyMatch(asked -> asked.mayAwaitSilentGroup(groups));
     }
 
     /** Sets the least that {@code cx.now()} gives. */
@@ -356,13 +233,13 @@ public final class UpdateAttempt implements Answers {
     }
 
     private Ran execute(BlockBuilder cut, Task.Maker maker, long time) throws Refusal {
-        used.clear();
-        missing.clear();
+        var answers = new AnsweredRun(current);
         Ran ran = cut.guarded(maker.subject(), () -> {
             Task task = maker.make(cut.run().catalog(), node.limits());
-            return new Ran(task, cut.run().execute(task, time, this, node.limits()));
+            return new Ran(task, cut.run().execute(task, time, answers, node.limits()), answers.used, answers.missing);
         });
         cut.count(ran.execution());
+        used = ran.used();
         return ran;
     }
 
@@ -373,8 +250,8 @@ public final class UpdateAttempt implements Answers {
         if (overtaken && earlier != null) {
             earlier = earlier.untimed();
         }
-        long time =
-                Math.max(earliestMicros, current == null || overtaken ? cut.timeAt(cut.stamp()) : current.timeMicros);
+        long time = Math.max(
+                earliestMicros, current == null || overtaken ? cut.timeAt(cut.stamp()) : current.rounds.timeMicros());
         Ran ran = execute(cut, maker, time);
         Task task = ran.task();
         Execution execution = ran.execution();
@@ -385,27 +262,27 @@ public final class UpdateAttempt implements Answers {
         if (!leading.fences().admit(cut, maker, task, execution)) {
             return null;
         }
-        if (used.isEmpty() && missing.isEmpty()) {
+        if (used.isEmpty() && ran.missing().isEmpty()) {
             return unlessClaimed(cut, execution, time, null);
         }
         reads = execution.transaction().reads();
         Try attempt = current != null ? current : begin(cut, firstFrame(cut));
         boolean changed = hasChanged(reads, attempt);
-        if (changed || hasLostIdsOrTime(cut, attempt, execution.transaction(), overtaken)) {
+        if (changed || hasLostIdsOrTime(cut, attempt, ran, overtaken)) {
             // Other ids need no other frame, for which it would wait for a slow group again.
-            restart(cut, changed || lost.timedShard() != null ? cut.stamp() : attempt.frame);
+            restart(cut, changed || claims.lost().timedShard() != null ? cut.stamp() : attempt.frame);
             return run(cut, maker);
         }
-        if (!missing.isEmpty()) {
-            askMissing(cut, attempt, task);
+        if (!ran.missing().isEmpty()) {
+            attempt.ask(cut, task, ran.missing(), reads.size());
             return null;
         }
         if (cut.stamp() <= attempt.frame) {
             return null;
         }
-        ReadFrame at = readFrame(attempt, task, execution);
+        ReadFrame at = attempt.readFrame(task, execution, used);
         if (!isInOrder(at, cut)) {
-            attempt.unordered = at;
+            attempt.awaitOrderOf(at);
             return null;
         }
         return unlessClaimed(cut, execution, time, at);
@@ -414,23 +291,21 @@ public final class UpdateAttempt implements Answers {
     /** A time that was kept from an earlier try is older than the frame. */
     private boolean isOvertaken(Try attempt, String shard) {
         long since = attempt.rounds.keepsTime() ? RecentWrites.NO_FRAME : attempt.frame;
-        return leading.recentWrites().hasToldLater(shard, since, attempt.timeMicros);
+        return leading.recentWrites().hasToldLater(shard, since, attempt.rounds.timeMicros());
     }
 
     /**
      * Whether a run asks other questions than the last, having been given other ids or a later time. It would do so again
      * and again, so from now on it claims those.
      */
-    private boolean hasLostIdsOrTime(BlockBuilder cut, Try attempt, Transaction transaction, boolean overtaken) {
-        boolean otherIds = transaction.hasMadeIds() && cut.run().ids() != attempt.ids;
+    private boolean hasLostIdsOrTime(BlockBuilder cut, Try attempt, Ran ran, boolean overtaken) {
+        Transaction transaction = ran.execution().transaction();
+        boolean otherIds = transaction.hasMadeIds() && cut.run().ids() != attempt.ids();
         String timed = overtaken ? transaction.timedShard() : null;
-        if (missing.isEmpty()
-                || !(otherIds || timed != null)
-                || new HashSet<>(used).containsAll(attempt.answers.values())) {
+        if (ran.missing().isEmpty() || !(otherIds || timed != null) || attempt.hasNoAnswerBut(used)) {
             return false;
         }
-        lost = otherIds ? lost.withIds() : lost;
-        lost = timed != null ? lost.withTimeOf(timed) : lost;
+        claims.loseTurn(otherIds, timed);
         return true;
     }
 
@@ -468,125 +343,31 @@ public final class UpdateAttempt implements Answers {
         if (execution.result() instanceof Failure thrown) {
             return new Ready(execution, new Inputs(time, at, answers, thrown));
         }
-        long frame = at == null ? RecentWrites.NO_FRAME : at.frame();
-        // Updates that share no row need ids and the time too, and any number of claimants may wait for a slow group.
-        boolean outOfTurn = cut.areTurnsWaived() || (yieldsTurnUntil != Long.MAX_VALUE && hasYieldedEnough(cut));
-        BlockBuilder.Claim spoilt = cut.claimAgainst(
-                execution.transaction(),
-                frame,
-                claim -> !(outOfTurn && claim.premises().needTurn()) && yieldsTo(claim, at));
-        if (spoilt != null) {
-            yieldedFrame = spoilt.frame();
-            if (spoilt.premises().needTurn()) {
-                yieldsTurnUntil =
-                        Math.min(yieldsTurnUntil, node.now() + node.limits().micros(Limit.HOLD_MS) / 2);
-            }
-            return null;
-        }
-        if (outOfTurn) {
-            cut.waiveTurns();
-        }
-        return new Ready(execution, new Inputs(time, at, answers, null));
+        return yielding.mustWait(cut, execution, at) ? null : new Ready(execution, new Inputs(time, at, answers, null));
     }
 
-    /** Its reply will wait for a late group too, though not for one that has long been silent. */
-    private boolean hasYieldedEnough(BlockBuilder cut) {
-        long hold = node.limits().micros(Limit.HOLD_MS);
-        return node.now() >= yieldsTurnUntil
-                || node.topology().groupNumbers().stream()
-                        .mapToLong(group -> cut.stamp() - cut.sealOf(group))
-                        .anyMatch(late -> late > hold / 2 && late <= 2 * hold);
-    }
-
-    /** Once its patience is spent, it waits only for groups that it has read itself: no other may make it late. */
-    private boolean yieldsTo(BlockBuilder.Claim claim, @Nullable ReadFrame at) {
-        // Two tries that each waited for the other's frame would wait for ever.
-        if (claim.carried() && (at != null || claim.frame() != yieldedFrame)) {
-            return false;
-        }
-        return node.now() < patientUntil
-                || (at != null
-                        && claim.awaited().stream()
-                                .noneMatch(group ->
-                                        group != node.group() && at.heights().next(group) != group));
-    }
-
+    /** Begins a try in the place of one that another update has spoilt. */
     private void restart(BlockBuilder cut, long frame) {
-        claiming = true;
-        lost = lost.after(reads, current == null ? List.of() : current.calledReads);
+        claims.lose(reads, Objects.requireNonNull(current).calledReads());
         node.counters().increment(Counter.CONFLICTS);
-        // Or each update that it has let through would make it claim again, and stop the next.
-        boolean awaitedSilentGroup = current != null && current.awaitsSilentGroup;
-        begin(cut, frame).awaitsSilentGroup = awaitedSilentGroup;
+        current = tryAt(cut, frame);
     }
 
     private Try begin(BlockBuilder cut, long frame) {
-        Catalog catalog = cut.run().catalog();
-        current = new Try(frame, cut.timeAt(frame), Budget.of(node.limits()), catalog, earlier);
-        begunAt = node.now();
-        cut.wantSeal(frame);
+        claims.beginAnew();
+        current = tryAt(cut, frame);
         return current;
     }
 
-    private void askMissing(BlockBuilder cut, Try attempt, Task task) {
-        attempt.ids = cut.run().ids();
-        Collection<Question> guesses = attempt.rounds.guesses();
-        attempt.rounds.start(missing);
-        hold(cut, attempt, task);
-        missing.forEach(question -> ask(cut, attempt, task, question, attempt.budget));
-        if (!guesses.isEmpty()) {
-            Budget ofGuesses = Budget.of(node.limits());
-            guesses.stream()
-                    .filter(question -> !missing.contains(question))
-                    .forEach(question -> ask(cut, attempt, task, question, ofGuesses));
-        }
+    private Try tryAt(BlockBuilder cut, long frame) {
+        Catalog catalog = cut.run().catalog();
+        var rounds = new Rounds(catalog, earlier, cut.timeAt(frame));
+        cut.wantSeal(frame);
+        return new Try(node, leading.turnstile(), leading.backlog(), this::ask, frame, catalog, rounds);
     }
 
-    /** Seeks room for what it keeps while it waits. The number of jobs bounds the first few kilobytes well enough. */
-    private void hold(BlockBuilder cut, Try attempt, Task task) {
-        attempt.uncountedBytes += bytesOf(missing.size() + Math.max(0, reads.size() - attempt.countedReads));
-        attempt.countedReads = Math.max(attempt.countedReads, reads.size());
-        for (Question question : missing) {
-            attempt.uncountedBytes += HeapBytes.of(question.argument().length);
-        }
-        long bytes = attempt.uncountedBytes;
-        if (bytes <= Backlog.SMALL_BYTES) {
-            return;
-        }
-        attempt.uncountedBytes = 0;
-        cut.keep(bytes);
-        cut.afterRun(() -> {
-            if (leading.backlog().hasRoom(attempt.heldBytes, bytes)) {
-                attempt.heldBytes += bytes;
-                leading.backlog().add(bytes);
-            } else {
-                attempt.refusal = new Failure(
-                        Code.OVERLOADED, "the leader has no room for what " + pathOf(task) + " has read and asks");
-            }
-        });
-    }
-
-    private static long bytesOf(int rangesOrQuestions) {
-        return (long) Range.ROW_OVERHEAD_BYTES * rangesOrQuestions;
-    }
-
-    /** A question with any budget but the try's own is a guess. */
-    private void ask(BlockBuilder cut, Try attempt, Task task, Question question, Budget budget) {
-        Shard shard = task.invocation().shard();
-        ServiceMethod method = task.invocation().method();
-        Trail trail = new Trail(
-                shard.asCaller(),
-                List.of(new Question(shard.name(), method.name(), new byte[0])),
-                method.readsOwnService() ? null : shard.name());
-        Terms terms = new Terms(attempt.frame, deadlineAt, trail, budget);
-        attempt.outstanding.add(question);
-        Consumer<Conclusion> done =
-                conclusion -> arrived(attempt, task, question, conclusion, budget != attempt.budget);
-        cut.afterRun(() -> {
-            if (attempt.refusal == null) {
-                attempt.started.put(question, leading.inquiries().ask(question, terms, mustWatchReads(), done));
-            }
-        });
+    private Inquiries.Asked ask(Question question, Trail trail, long frame, Budget budget, Consumer<Conclusion> done) {
+        return leading.inquiries().ask(question, new Terms(frame, deadlineAt, trail, budget), mustWatchReads(), done);
     }
 
     /**
@@ -594,90 +375,6 @@ public final class UpdateAttempt implements Answers {
      * For the replica's thread.
      */
     private boolean mustWatchReads() {
-        return claiming && leading.inquiries().isAnySilent(leading.hold()::isSilent);
-    }
-
-    /** On the replica's thread. A cut may keep the jobs for long, and the lanes go on answering meanwhile. */
-    private void arrived(Try attempt, Task task, Question question, Conclusion conclusion, boolean guess) {
-        long bytes = HeapBytes.of(conclusion.result().size());
-        if (conclusion.refusal() == null && !leading.backlog().mayArrive(attempt.arrivingBytes, bytes)) {
-            leading.turnstile().pass(() -> attempt.refusal = noRoomForAnswers(task));
-            return;
-        }
-        attempt.arrivingBytes += bytes;
-        leading.backlog().addArriving(bytes);
-        leading.turnstile().pass(() -> {
-            attempt.arrivingBytes -= bytes;
-            leading.backlog().addArriving(-bytes);
-            answered(attempt, task, question, conclusion, guess);
-        });
-    }
-
-    private static Failure noRoomForAnswers(Task task) {
-        return new Failure(Code.OVERLOADED, "the leader has no room for the answers that " + pathOf(task) + " read");
-    }
-
-    private void answered(Try attempt, Task task, Question question, Conclusion conclusion, boolean guess) {
-        attempt.outstanding.remove(question);
-        attempt.started.remove(question);
-        if (conclusion.refusal() != null) {
-            attempt.refusal = guess ? attempt.refusal : conclusion.refusal();
-            return;
-        }
-        if (!conclusion.readings().isEmpty()) {
-            conclusion.readings().forEach(attempt.ownReadings::add);
-            attempt.calledReads = attempt.ownReadings.rangesIn(task.invocation().shard());
-        }
-        long bytes = conclusion.result().size();
-        if (!guess && attempt.answerBytes + bytes > mostAnswerBytes()) {
-            attempt.refusal = tooManyAnswers(task);
-        } else if (!leading.backlog().hasRoom(attempt.heldBytes, bytes)) {
-            attempt.refusal = noRoomForAnswers(task);
-        } else {
-            attempt.answerBytes += guess ? 0 : bytes;
-            attempt.heldBytes += HeapBytes.of(bytes);
-            leading.backlog().add(HeapBytes.of(bytes));
-            (guess ? attempt.guessed : attempt.answers).put(question, conclusion.with(List.of()));
-        }
-    }
-
-    /** Adds up the reads as the update made them, however many of them were equal and ran once. */
-    private ReadFrame readFrame(Try attempt, Task task, Execution execution) throws Refusal {
-        Heights heights = new Heights(node.topology().groupBound());
-        Budget left = Budget.of(node.limits());
-        left.add(0, -execution.steps(), 0);
-        long answerBytes = 0;
-        for (Conclusion answer : used) {
-            heights.addAll(answer.heights());
-            left.add(
-                    -answer.spent().subReads(),
-                    -answer.spent().steps(),
-                    -answer.spent().bytes());
-            answerBytes += answer.result().size();
-        }
-        Limit overdrawn = left.overdrawn();
-        if (overdrawn != null) {
-            throw new Refusal(Budget.over(overdrawn, node.limits(), pathOf(task)));
-        }
-        if (answerBytes > mostAnswerBytes()) {
-            throw new Refusal(tooManyAnswers(task));
-        }
-        return new ReadFrame(attempt.frame, heights);
-    }
-
-    private long mostAnswerBytes() {
-        return ANSWER_VALUES * node.limits().get(Limit.VALUE_BYTES);
-    }
-
-    private Failure tooManyAnswers(Task task) {
-        return new Failure(
-                Code.OVER_BUDGET,
-                "the answers that " + pathOf(task) + " read come to more than " + ANSWER_VALUES + " times "
-                        + node.limits().describe(Limit.VALUE_BYTES));
-    }
-
-    private static String pathOf(Task task) {
-        return task.invocation().shard().name() + "."
-                + task.invocation().method().name();
+        return claims.areLaid() && leading.inquiries().isAnySilent(leading.hold()::isSilent);
     }
 }

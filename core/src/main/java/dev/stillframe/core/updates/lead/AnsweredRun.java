@@ -1,0 +1,34 @@
+package dev.stillframe.core.updates.lead;
+
+import dev.stillframe.core.reads.chain.Conclusion;
+import dev.stillframe.core.reads.chain.Question;
+import dev.stillframe.core.runtime.call.Result;
+import dev.stillframe.core.updates.block.Answers;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one run of an update from its try, and notes what the run has used and what it lacks. */
+final class AnsweredRun implements Answers {
+    final List<Conclusion> used = new ArrayList<>();
+    final Set<Question> missing = new LinkedHashSet<>();
+    private final @Nullable Try attempt;
+
+    /** An update has no try until it first calls a read. */
+    AnsweredRun(@Nullable Try attempt) {
+        this.attempt = attempt;
+    }
+
+    @Override
+    public @Nullable Result to(Question question) {
+        Conclusion known = attempt == null ? null : attempt.answerTo(question);
+        if (known == null) {
+            missing.add(question);
+            return null;
+        }
+        used.add(known);
+        return known.result();
+    }
+}
