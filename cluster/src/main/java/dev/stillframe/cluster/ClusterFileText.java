@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -81,6 +82,16 @@ final class ClusterFileText {
     static ClusterFolder rewrite(ClusterFolder folder, ClusterConfig changed) {
         edit(folder, text -> rewritten(text, folder.config(), changed));
         return ClusterFolder.open(folder.path());
+    }
+
+    /** The same, and in the same write it raises the file's version, which nothing else does. */
+    static void upgrade(ClusterFolder folder, ClusterConfig changed) {
+        edit(folder, text -> {
+            String rewritten = rewritten(text, folder.config(), changed);
+            Map<String, Object> old = TomlEdit.tree(rewritten);
+            old.keySet().retainAll(List.of("version"));
+            return TomlEdit.apply(rewritten, old, "version = " + Version.CURRENT + "\n");
+        });
     }
 
     private static String rewritten(String text, ClusterConfig before, ClusterConfig changed) {

@@ -54,7 +54,7 @@ public final class Upgrade {
         }
         long lastFrame = nodes.stream().mapToLong(NodeStatus::clockMicros).max().orElseThrow();
         ClusterConfig config = folder.config();
-        ClusterFileText.rewrite(folder, config.with(config.changes().withOldProofsUntil(lastFrame)));
+        ClusterFileText.upgrade(folder, config.with(config.changes().withOldProofsUntil(lastFrame)));
         watch.progress()
                 .accept("cluster.toml now has version " + Version.CURRENT + ", and there is no way back. If this"
                         + " command is interrupted, run it again.");

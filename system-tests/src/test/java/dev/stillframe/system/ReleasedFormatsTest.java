@@ -12,6 +12,7 @@ import dev.stillframe.cluster.DataFolder;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.ShardMover;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.LoneHost;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Answer;
@@ -84,6 +85,7 @@ class ReleasedFormatsTest {
                     cluster,
                     "Stillframe-Token",
                     released.saved("answer.json").required("token").asText());
+            assertThat(cluster.folder().recordedVersion()).isEqualTo(Version.CURRENT);
             assertProofHoldsBy(cluster.folder().path());
         }
     }
