@@ -12,20 +12,19 @@ The mark said that a version with hidden fields had made the message, and not wh
 
 ## Fix
 
-The mark names the release, and only that one trusts it.
+0.3.0 had the mark name its release. That left the old value wherever a new jar, and not a rollback, had removed the field.
 
-**What is left.** If a new jar has removed the field, and not a rollback, the row keeps the old value, and shows it when the field returns.
-Giving such a message's records nothing from their place was tried, and caused [bug 378](bug-378-message-in-rollback-drops-removed-field.md). Refusing would
-fail every message that meets a removed field, for good. Naming every message's release would settle it, and was not tried.
+Now [running code knows every stored field](stored-fields.md), and the mark is gone. A jar without the credit is refused while a row or a timer
+holds one. With `--erase`, no old value is left to show when the field returns.
 
 ## Test
 
-`UnchangedRecordsTest.soIsOneThatAnotherVersionMadeInAnEarlierRollback`, seen to fail without the fix.
+`StoredFieldsTest.aTimerOrAFailedMessageHoldsItTooUntilItIsErased` and `andTheFieldCannotReturnHalfErased`.
 
 ## Scripts
 
-`zeroed-field-outlives-second-rollback` passes. `zeroed-field-outlives-removal` is expected to fail.
+`erased-field-stays-erased`, which fails on 0.3.0.
 
 ## Cost
 
-8 more bytes in a marked message.
+Removing a field that holds data needs `--erase`.

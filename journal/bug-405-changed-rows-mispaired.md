@@ -12,24 +12,19 @@ Lists were paired as records are, a shared record counted twice, and parts that 
 
 ## Fix
 
-`Origins` pairs only records, under their nearest paired holder: first those of one field in order, and then any that looks like no other.
-A part whose bytes are unchanged is not read again.
+0.3.0 paired only records, under their nearest paired holder. The finder's matrix had 19 constructors and 150 random rows each, on real processes. Before bug 364's
+fix, 151 rows were wrong after a rollback and 561 after a removal. With that pairing 1 and 84 were: look-alike records lost the field if a constructor dropped some of them.
 
-The finder's matrix has 19 constructors and 150 random rows each, on real processes. Before bug 364's fix, 151 rows were wrong after a rollback and 561
-after a removal. Now 1 and 84 are. The one, in both, is a record that a constructor makes and that looks like one which it drops. It was right or refused before.
-
-**What is left.** After a removal, look-alike records lose the field if a constructor drops some of them or moves them into one list. During a rollback that is refused.
-So do the items behind one that it drops, if it also makes a record, as the tester of the final fixes (a model) found.
-Noting each record as it is decoded would settle it, and was not tried.
+Now [running code knows every stored field](stored-fields.md), and nothing is paired. Erasing works on bytes, and runs no constructor.
 
 ## Test
 
-`UnchangedRecordsTest.aConstructorMayDropOrShareRecords` and `UnknownFieldsTest.norAreItsPartsThatReadingLeftAsTheyWere`, seen to fail without the fix.
+`ErasureTest.aFieldIsFoundAndErasedAtAnyDepth`, and `StoredFieldsTest`.
 
 ## Scripts
 
-`shared-default-drops-field`, `filtered-list-drops-twins-fields`, `moved-line-swaps-hidden-fields` and `checked-row-over-budget` pass. `trimmed-list-drops-twins-fields` and `default-beside-dropped-line-drops-fields` are expected to fail.
+`erased-field-stays-erased` has such a constructor, and fails on 0.3.0.
 
 ## Cost
 
-None.
+Removing a field that holds data needs `--erase`.

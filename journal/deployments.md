@@ -51,20 +51,8 @@ to wait: with no deployment under way, a message that it cannot read comes from 
 
 ## Fields that a version lacks
 
-After a rollback, one login turned a `credit` of 500 into 0: the old code decoded the row, and wrote what it knew.
-
-| Option | Against it |
-|---|---|
-| Refuse the rollback | Nearly every version adds a field |
-| Keep the bytes in the decoded object, as Protocol Buffers does | A record has no room for them, and an update makes a new one anyway |
-| Merge with the row that is replaced | Misses a row that moves to another key, and a message that is stored. Swapping two rows swaps nothing hidden |
-| Follow the objects that a run has read, by identity | Misses every record that is made anew |
-
-The last two cover each other (`UnknownFields`). A write costs one more search and a pass over the tags, and all else happens only
-once an unknown tag is met. A list's item has no place by which to merge, and a rename deletes one row and makes a record anew under another key.
-We first paired such records by their fields, and both lost and misplaced values that way. Now nothing is guessed: after a
-rollback, an update that drops a hidden value and makes a record of its type is refused (`HiddenValues`). It is not after a new
-jar, or a field that was removed on purpose would refuse updates for ever. [Bug 10](bug-010-rollback-drops-field.md) has more.
+A jar that lacks a field which holds data is refused by the same reading and the same fence. [Its own entry](stored-fields.md) says why, and what
+was tried before.
 
 ## Code that no longer loads
 

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Release;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -179,19 +181,31 @@ public final class AdminClient implements AutoCloseable {
 
     /** Installs or upgrades an application through any ready node, and returns that node's answer. */
     public JsonNode deploy(Path jar, int spread) {
+        return deploy(jar, spread, List.of());
+    }
+
+    /** The same, which gives up the stored fields that {@code erased} names. */
+    public JsonNode deploy(Path jar, int spread, List<String> erased) {
         try {
-            return deploy(Files.readAllBytes(jar), spread);
+            return deploy(Files.readAllBytes(jar), spread, erased);
         } catch (IOException e) {
             throw ClusterException.of("cannot deploy " + jar, e);
         }
     }
 
     public JsonNode deploy(byte[] jar, int spread) throws IOException {
+        return deploy(jar, spread, List.of());
+    }
+
+    private JsonNode deploy(byte[] jar, int spread, List<String> erased) throws IOException {
+        var query = new StringJoiner("&", "?", "").setEmptyValue("");
+        if (spread != Release.SAME_SPREAD) {
+            query.add("spread=" + spread);
+        }
+        erased.forEach(field -> query.add("erase=" + URLEncoder.encode(field, UTF_8)));
         int node = anyReadyOr(status -> status.cannotLoadAnApplication() || status.leadsApart())
                 .node();
-        HttpRequest.Builder request = request(
-                        node, "/v1/admin/deploy" + (spread == Release.SAME_SPREAD ? "" : "?spread=" + spread))
-                .POST(BodyPublishers.ofByteArray(jar));
+        HttpRequest.Builder request = request(node, "/v1/admin/deploy" + query).POST(BodyPublishers.ofByteArray(jar));
         return JSON.readTree(succeed(node, request, DEPLOY_TIMEOUT));
     }
 

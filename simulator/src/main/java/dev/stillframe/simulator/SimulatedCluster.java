@@ -216,7 +216,12 @@ public final class SimulatedCluster {
 
     /** Begins a deployment without waiting. */
     public void submitDeployment(int node, byte[] jar, int spread, Consumer<Response> done) {
-        connect(node, (replica, reply) -> replica.deploy(jar, spread, reply), done);
+        submitDeployment(node, jar, spread, List.of(), done);
+    }
+
+    /** The same, which gives up the stored fields that {@code erased} names. */
+    public void submitDeployment(int node, byte[] jar, int spread, List<String> erased, Consumer<Response> done) {
+        connect(node, (replica, reply) -> replica.deploy(jar, spread, erased, reply), done);
     }
 
     /** Sends a request, and runs until its response is back. */
@@ -225,8 +230,8 @@ public final class SimulatedCluster {
     }
 
     /** Deploys through the first running node, and runs until all running nodes agree on what is deployed. */
-    public void deploy(byte[] jar, int spread) {
-        if (tryDeploy(running().getFirst().node(), jar, spread) instanceof Failure failure) {
+    public void deploy(byte[] jar, int spread, String... erased) {
+        if (tryDeploy(running().getFirst().node(), jar, spread, erased) instanceof Failure failure) {
             throw new IllegalStateException("the deployment failed: " + failure);
         }
         await("every node to know the application", () -> {
@@ -241,8 +246,8 @@ public final class SimulatedCluster {
     }
 
     /** Runs until a deployment's response is back. Some nodes may not have the application yet. */
-    public Response tryDeploy(int node, byte[] jar, int spread) {
-        return awaitResponse(done -> submitDeployment(node, jar, spread, done));
+    public Response tryDeploy(int node, byte[] jar, int spread, String... erased) {
+        return awaitResponse(done -> submitDeployment(node, jar, spread, List.of(erased), done));
     }
 
     /** Begins to give a new group the applications of a node's own, without waiting. */

@@ -66,13 +66,17 @@ public final class TestCluster extends TestClient {
         return new TestClient(simulation, new Session(key, false), null);
     }
 
-    /** Deploys or upgrades. Throws {@link CallFailed} with the reasons if that is refused. */
-    public void deploy(Class<?> application) {
-        deploy(ApplicationJar.ofModule(application));
+    /**
+     * Deploys or upgrades. Throws {@link CallFailed} with the reasons if that is refused.
+     *
+     * @param erased the fields that this version lacks and whose data is to be deleted, such as {@code "User.credit"}
+     */
+    public void deploy(Class<?> application, String... erased) {
+        deploy(ApplicationJar.ofModule(application), erased);
     }
 
-    public void deploy(Path jar) {
-        deploy(contentsOf(jar));
+    public void deploy(Path jar, String... erased) {
+        deploy(contentsOf(jar), erased);
     }
 
     /**
@@ -157,8 +161,8 @@ public final class TestCluster extends TestClient {
                 .allMatch(status -> status.ready() && !status.services().isEmpty());
     }
 
-    private void deploy(byte[] jar) {
-        if (cluster.tryDeploy(groups.getFirst().leader().number(), jar, 1) instanceof Failure failure) {
+    private void deploy(byte[] jar, String... erased) {
+        if (cluster.tryDeploy(groups.getFirst().leader().number(), jar, 1, erased) instanceof Failure failure) {
             throw new CallFailed(failure);
         }
         simulation.settled();

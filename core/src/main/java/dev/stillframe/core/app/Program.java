@@ -11,8 +11,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -165,28 +163,6 @@ public final class Program {
     /** Why this version cannot replace a deployed one. Empty if it can. A rollback may remove more. */
     public List<String> incompatibilities(Program deployed, boolean rollback) {
         return Upgrade.obstacles(deployed, this, rollback);
-    }
-
-    /** The tags of the fields that another version has in its tables and messages, and this one would skip. */
-    public Set<Integer> tagsSkippedIn(Program other) {
-        Set<Integer> tags = new TreeSet<>();
-        for (ServiceType service : services) {
-            ServiceType namesake = other.service(service.name());
-            for (TableType table : service.tables()) {
-                TableType old = namesake == null ? null : namesake.rowsOf(table);
-                if (old != null) {
-                    tags.addAll(Evolution.skippedTags(table.value(), old.value()));
-                }
-            }
-            for (ServiceMethod handler : handlersOf(service).toList()) {
-                ServiceMethod old = namesake == null ? null : counterpart(handler, namesake);
-                if (old != null) {
-                    tags.addAll(Evolution.skippedTags(handler.argument(), old.argument()));
-                    tags.addAll(Evolution.skippedTags(handler.reply(), old.reply()));
-                }
-            }
-        }
-        return tags;
     }
 
     /**

@@ -2,9 +2,6 @@ package dev.stillframe.core.app;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.codec.Codec;
-import dev.stillframe.core.codec.FieldKinds;
-import dev.stillframe.core.codec.Misreading;
 import dev.stillframe.core.codec.TypeShape;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,8 +70,6 @@ public final class TypeHistory {
     /** For each of those, where the constants of its key's enums have been in any version. A place picks the shard. */
     private final SortedMap<String, SortedSet<String>> places = new TreeMap<>();
 
-    private final FieldKinds kinds = new FieldKinds();
-
     /** An empty one. */
     public TypeHistory(String application) {
         this.application = application;
@@ -122,14 +117,8 @@ public final class TypeHistory {
 
     /** Makes a version the newest. */
     public void add(ServiceType service) {
-        service.tables().forEach(table -> add(table.identity(), table.value()));
+        StoredType.allOf(service).forEach(type -> add(type.slot(), Stream.of(TypeShape.of(type.codec()))));
         for (ServiceMethod method : service.methods()) {
-            if (method.kind() != ServiceMethod.Kind.READ) {
-                add(argumentOf(method), method.argument());
-            }
-            if (method.kind() == ServiceMethod.Kind.CALLBACK) {
-                add(outcomeOf(method), method.reply());
-            }
             if (service.isSharded()) {
                 addKey(method.name(), ShardKey.of(method));
             }
@@ -143,23 +132,19 @@ public final class TypeHistory {
         later.places.forEach((method, all) -> addPlaces(method, all.stream()));
     }
 
-    /** What another version would get wrong in a stored row, if anything. */
-    public @Nullable String misreading(TableType table, byte[] value, boolean rollback) {
-        return Misreading.of(table.value(), value, shapesOf(table.identity()), kinds, rollback);
+    /** What the versions on record have stored in a type's place, newest first. */
+    public List<TypeShape> shapesOf(StoredType type) {
+        return shapesOf(type.slot());
     }
 
-    /** The same of a stored message. */
-    public @Nullable String misreading(
-            ServiceMethod method, byte[] argument, byte @Nullable [] outcome, boolean rollback) {
-        String reason = Misreading.of(method.argument(), argument, shapesOf(argumentOf(method)), kinds, rollback);
-        return reason != null || outcome == null
-                ? reason
-                : Misreading.of(method.reply(), outcome, shapesOf(outcomeOf(method)), kinds, rollback);
+    /** Why a type would take what is stored in its place for something else, if it would. Each version was checked so, so the newest tells. */
+    public @Nullable String misreading(StoredType type) {
+        return shapesOf(type).isEmpty() ? null : shapesOf(type).getFirst().misreadBy(type.codec());
     }
 
     /** Whether any version on record had this handler or callback. */
     public boolean has(ServiceMethod method) {
-        return shapes.containsKey(argumentOf(method));
+        return shapes.containsKey(StoredType.argumentOf(method).slot());
     }
 
     /** For when no row is left that they have placed. */
@@ -211,10 +196,6 @@ public final class TypeHistory {
                 place -> places.computeIfAbsent(method, _ -> new TreeSet<>()).add(place));
     }
 
-    private void add(String slot, Codec codec) {
-        add(slot, Stream.of(TypeShape.of(codec)));
-    }
-
     private void add(String slot, Stream<TypeShape> newest) {
         shapes.put(
                 slot, Stream.concat(newest, shapesOf(slot).stream()).distinct().toList());
@@ -222,14 +203,5 @@ public final class TypeHistory {
 
     private List<TypeShape> shapesOf(String slot) {
         return shapes.getOrDefault(slot, List.of());
-    }
-
-    /** Unlike a table's identity, it has no colon. */
-    private static String argumentOf(ServiceMethod method) {
-        return method.name() + (method.kind() == ServiceMethod.Kind.CALLBACK ? " context" : " argument");
-    }
-
-    private static String outcomeOf(ServiceMethod callback) {
-        return callback.name() + " outcome";
     }
 }

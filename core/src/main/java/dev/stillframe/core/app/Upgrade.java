@@ -117,15 +117,13 @@ final class Upgrade {
         return unreadable(reader.service().program(), reading, writing, reading.conflictsWith(writing));
     }
 
-    /** A rollback may trade one field for another. Whether that is a rename, the rows' {@link TypeHistory} tells. */
+    /** A table may trade one field for another, since the rows tell whether that loses anything. */
     private List<String> unreadable(TableType reader, TableType writer) {
         return unreadable(
                 reader.service().program(),
                 reader.value(),
                 writer.value(),
-                rollback
-                        ? Evolution.retypings(reader.value(), writer.value())
-                        : reader.value().conflictsWith(writer.value()));
+                Evolution.retypings(reader.value(), writer.value()));
     }
 
     private List<String> unreadable(Program program, Codec reader, Codec writer, List<String> conflicts) {

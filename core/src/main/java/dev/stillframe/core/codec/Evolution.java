@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,14 +90,6 @@ public final class Evolution {
 
     private boolean runsConstructor(Codec codec) {
         return codec instanceof RecordCodec && hasOwnConstructor.test(codec.type);
-    }
-
-    /** The tags of the fields that a reader would skip in what a writer wrote. */
-    public static Set<Integer> skippedTags(Codec reader, Codec writer) {
-        return Comparison.of(/* reader= */ writer, /* writer= */ reader).changes().stream()
-                .flatMap(change -> change.added().stream())
-                .map(Component::tag)
-                .collect(Collectors.toSet());
     }
 
     /** Whether a constructor can get at a {@code byte[]}, which it could change in place. */

@@ -221,8 +221,14 @@ public final class Replica {
 
     /** Checks a jar, and installs or upgrades it in every group. */
     public void deploy(byte[] jar, int spread, Consumer<Response> done) {
+        deploy(jar, spread, List.of(), done);
+    }
+
+    /** {@code erased} names the stored fields that the jar lacks, and whose data is to be deleted. */
+    public void deploy(byte[] jar, int spread, List<String> erased, Consumer<Response> done) {
         List<String> past = voter == null ? List.of() : PastReleases.all(voter.ledger.newestState());
-        new Deployer(node, protocols.submissions, protocols.tokens).deploy(jar, spread, protocols.catalogs, past, done);
+        new Deployer(node, protocols.submissions, protocols.tokens)
+                .deploy(jar, spread, erased, protocols.catalogs, past, done);
     }
 
     /** Gives a group that has just been added the applications that this node's group runs. */

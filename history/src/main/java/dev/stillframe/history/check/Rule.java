@@ -8,7 +8,10 @@ public enum Rule {
     ROWS_FOLLOW_THEIR_KEY("P1", "through any resharding, each acknowledged row is in its key's shard, and only there"),
     IDS_ARE_UNIQUE("P1", "no id is given twice, by a cluster or by any that is restored from it"),
     MESSAGES_IN_ORDER("P1", "messages are handled once each, in the order of their sending"),
-    NO_FIELD_IS_LOST("P1", "through any deployment and rollback, each stored field keeps its acknowledged value"),
+    NO_FIELD_IS_LOST(
+            "P1",
+            "through any deployment and rollback, each stored field keeps its acknowledged value, unless it is erased"),
+    ERASED_STAYS_ERASED("P2", "a field that `deploy --erase` has given up never shows an old value again"),
     ROWS_STAY_READABLE("P1", "the version that runs can read every row that was accepted"),
     LOG_IS_WHOLE("P2", "heights have no gaps, and stamps rise with them"),
     HEIGHTS_MATCH_FRAME("P2", "an answer names its frame's height in each group that it touched"),

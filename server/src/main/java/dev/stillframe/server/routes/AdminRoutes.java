@@ -22,6 +22,7 @@ import dev.stillframe.server.http.Route;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -113,10 +114,12 @@ public final class AdminRoutes {
 
     private Route deploy(HttpRequest head) {
         int spread = (int) parameter(head, "spread", 1, Release.MAX_SPREAD, Release.SAME_SPREAD);
+        List<String> erased = Heads.texts(head, "erase");
         return new Route(
                 Limits.MAX_JAR_BYTES,
                 (Limits.MAX_JAR_BYTES >> 20) + " MiB for a jar",
-                (jar, done) -> replica.run(it -> it.deploy(jar, spread, response -> done.accept(Reply.of(response)))));
+                (jar, done) ->
+                        replica.run(it -> it.deploy(jar, spread, erased, response -> done.accept(Reply.of(response)))));
     }
 
     private void drop(byte[] name, Consumer<Reply> done) {

@@ -1,7 +1,10 @@
 package dev.stillframe.simulator.run;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.history.Json;
 import dev.stillframe.history.check.Violation;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
@@ -14,13 +17,14 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
-/** In some runs, an operator who deploys, rolls back and drops the versions of an application that {@link WalletOwners} use. */
+/** In some runs, an operator who deploys, rolls back, erases and drops in the versions of an application that {@link WalletOwners} use. */
 final class Evolutions {
     private static final byte[] FIRST = ApplicationJar.of(dev.stillframe.simulator.wallets.first.Wallets.class);
     private static final byte[] SECOND = ApplicationJar.of(Wallets.class);
     private static final byte[] STRICTER = ProbeJars.changed(
             SECOND, Wallets.Note.class.getName().replace('.', '/') + ".class", Evolutions::raiseLeastMark);
     private static final String ONLY_IN_SECOND = "wallet.badges";
+    private static final List<String> AMOUNTS = List.of("Wallet.amount", "Card.amount", "Gift.amount");
     private static final double SHARE_OF_RUNS = 0.25;
     private static final long RETRY_MICROS = 200_000;
 
@@ -31,6 +35,12 @@ final class Evolutions {
     private final boolean drawn;
     private final long gapMicros;
     private final List<Machine> deployers = new ArrayList<>();
+    private int erasuresBegun;
+    private int erasuresOpen;
+
+    /** Whether the last refusal has asked for the erasure to be repeated. */
+    private boolean toldToErase;
+
     private boolean stopped;
     private boolean settled;
 
@@ -91,19 +101,26 @@ final class Evolutions {
             drop(by);
             return;
         }
-        int version = dice.oneOf(0, 0, 1, 2);
-        String name = List.of("rollbacks", "wider_deployments", "stricter_deployments")
-                .get(version);
-        deploy(
-                by,
-                List.of(FIRST, SECOND, STRICTER).get(version),
-                done -> coverage.add(done ? name : name + "_failed", 1));
+        switch (dice.oneOf(0, 1, 1, 2, 2, 3)) {
+            case 0 -> deploy(by, FIRST, List.of(), counting("rollbacks"));
+            case 1 -> deploy(by, FIRST, AMOUNTS, counting("erasing_rollbacks"));
+            case 2 -> deploy(by, SECOND, List.of(), counting("wider_deployments"));
+            default -> deploy(by, STRICTER, List.of(), counting("stricter_deployments"));
+        }
+    }
+
+    private Consumer<Boolean> counting(String name) {
+        return done -> coverage.add(done ? name : name + "_failed", 1);
     }
 
     /** A drop that was cut short keeps the table's version out. */
     private void settle(Machine by) {
         drop(by);
-        deploy(by, SECOND, done -> settled |= done);
+        if (toldToErase) {
+            deploy(by, FIRST, AMOUNTS, _ -> {});
+        } else {
+            deploy(by, SECOND, List.of(), done -> settled |= done);
+        }
     }
 
     private void drop(Machine by) {
@@ -111,11 +128,28 @@ final class Evolutions {
                 by.node(), ONLY_IN_SECOND, response -> coverage.add("drops", response instanceof Answer ? 1 : 0));
     }
 
-    private void deploy(Machine by, byte[] jar, Consumer<Boolean> done) {
+    private void deploy(Machine by, byte[] jar, List<String> erased, Consumer<Boolean> done) {
+        int erases = erased.isEmpty() ? 0 : 1;
+        Consumer<JsonNode> erasure = erased.isEmpty() ? _ -> {} : owners.beginErasing();
+        boolean alone = erasuresOpen == 0;
+        erasuresOpen += erases;
+        erasuresBegun += erases;
+        int begun = erasuresBegun;
         deployers.add(by);
-        cluster.submitDeployment(by.node(), jar, 1, response -> {
+        cluster.submitDeployment(by.node(), jar, 1, erased, response -> {
             deployers.remove(by);
+            erasuresOpen -= erases;
             cluster.trace().note(() -> "a deployment of the wallets ends with " + response);
+            toldToErase =
+                    response instanceof Failure failure && failure.message().contains("which was erased");
+            if (response instanceof Answer answer) {
+                erasure.accept(Json.parse(answer.json()));
+                if (alone && begun == erasuresBegun) {
+                    owners.endErasing();
+                }
+            } else if (response instanceof Failure failure && failure.message().contains("which this jar lacks")) {
+                coverage.add("rollbacks_refused_for_fields", 1);
+            }
             done.accept(response instanceof Answer);
         });
     }

@@ -12,10 +12,13 @@ import dev.stillframe.history.Json;
 import dev.stillframe.history.check.Rule;
 import dev.stillframe.history.check.Violation;
 import dev.stillframe.simulator.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Clients of whichever version of the wallets runs. They hold it to every acknowledged amount, and to rows that can be read. */
+/** Clients of whichever version of the wallets runs. They hold it to every acknowledged amount that was not erased, to none that was, and to rows that can be read. */
 final class WalletOwners {
     private static final int WALLETS = 6;
     private static final int NOTES = 2;
@@ -30,7 +33,21 @@ final class WalletOwners {
     private final @Nullable String[] tokens = new String[WALLETS];
     private int lastAmount;
     private int audited;
-    private int logins;
+
+    /** Those of all acknowledged grants, in the order of their answers. */
+    private final List<Integer> acknowledged = new ArrayList<>();
+
+    /** So many of those are erased, from the frame of {@link #erasedToken} on. */
+    private int erased;
+
+    private @Nullable String erasedToken;
+
+    /** The amounts up to this one may have been erased. */
+    private int doubtful;
+
+    /** Whether some group may yet run, or be running, a version that erases what the others grant. */
+    private boolean erasing;
+
     private boolean stopped;
 
     WalletOwners(SimulatedCluster cluster, Coverage coverage, Dice dice, Consumer<Violation> violations) {
@@ -53,6 +70,24 @@ final class WalletOwners {
         stopped = true;
     }
 
+    /** A deployment that erases the amounts begins. Returns what to tell of its answer, if it succeeds. */
+    Consumer<JsonNode> beginErasing() {
+        erasing = true;
+        doubtful = lastAmount;
+        int count = acknowledged.size();
+        return answer -> {
+            if (count > erased) {
+                erased = count;
+                erasedToken = answer.required("token").asText();
+            }
+        };
+    }
+
+    /** All groups have switched to one version since the last deployment that erases has ended. */
+    void endErasing() {
+        erasing = false;
+    }
+
     /** The second version must be running. */
     void audit() {
         for (int id = 0; id < WALLETS; id++) {
@@ -64,7 +99,7 @@ final class WalletOwners {
     private void call(int id) {
         switch (dice.oneOf(0, 1, 1, 2, 3, 3, 3, 3)) {
             case 0 -> grant(id, ++lastAmount);
-            case 1 -> update(++logins % 3 == 0 ? "swipe" : "login", id, _ -> coverage.add("logins", 1));
+            case 1 -> update("login", id, _ -> coverage.add("logins", 1));
             case 2 -> audit(id, _ -> {});
             // Each version refuses some of these, and so they keep it out for a moment.
             default -> {
@@ -77,7 +112,9 @@ final class WalletOwners {
 
     private void grant(int id, int amount) {
         String grant = "{'id': %d, 'amount': %d, 'friend': %d}".formatted(id, amount, dice.between(0, WALLETS - 1));
+        doubtful = erasing ? amount : doubtful;
         update("grant", grant, answer -> {
+            acknowledged.add(amount);
             if (amount > granted[id]) {
                 granted[id] = amount;
                 tokens[id] = answer.required("token").asText();
@@ -97,14 +134,25 @@ final class WalletOwners {
 
     private void audit(int id, Consumer<Response> done) {
         int least = granted[id];
-        send(Request.read("wallet", "audit", json(id), tokens[id]), done, answer -> {
+        List<Integer> gone = List.copyOf(acknowledged.subList(0, erased));
+        String token = least > doubtful ? tokens[id] : erasedToken;
+        send(Request.read("wallet", "audit", json(id), token), done, answer -> {
             JsonNode audit = answer.required("result");
-            if (audit.required("least").asInt() < least
-                    || !audit.required("emptiedGifts").isEmpty()) {
+            if ((least > doubtful && audit.required("least").asInt() < least)
+                    || numbers(audit, "emptiedGifts").anyMatch(serial -> serial > doubtful)) {
                 violations.accept(new Violation(
                         Rule.NO_FIELD_IS_LOST, "wallet " + id + " was granted " + least + ", but shows " + audit));
             }
+            if (numbers(audit, "amounts").anyMatch(gone::contains)) {
+                violations.accept(new Violation(
+                        Rule.ERASED_STAYS_ERASED, gone + " were erased, but wallet " + id + " shows " + audit));
+            }
         });
+    }
+
+    private static IntStream numbers(JsonNode audit, String name) {
+        JsonNode list = audit.required(name);
+        return IntStream.range(0, list.size()).map(place -> list.get(place).asInt());
     }
 
     private void update(String method, Object argument, Consumer<JsonNode> answered) {
@@ -116,7 +164,7 @@ final class WalletOwners {
             switch (response) {
                 case Answer answer -> answered.accept(Json.parse(answer.json()));
                 case Failure failure
-                when failure.code() == Code.SERVICE_ERROR && !failure.message().contains(".swipe drops a record") ->
+                when failure.code() == Code.SERVICE_ERROR || failure.message().contains("the running jar lacks") ->
                     violations.accept(new Violation(Rule.ROWS_STAY_READABLE, failure.message()));
                 case Failure failure ->
                     coverage.add("updates_fenced", failure.message().contains("is being deployed") ? 1 : 0);

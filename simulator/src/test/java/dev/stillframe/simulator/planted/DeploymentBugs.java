@@ -51,16 +51,8 @@ final class DeploymentBugs {
                             "updates/deploy/Reread.java",
                             "rows -> !rows.isEmpty(),",
                             "rows -> rows.size() == PAGE_ROWS,"),
-                    "StoredDataTest",
-                    "oneRowAmongManyKeepsOutAVersionThatCannotReadIt"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "A doubtful item loses its fields after a rollback",
-                            "group/catalog/RolledBackFields.java",
-                            ".anyMatch(tags::contains)",
-                            ".anyMatch(_ -> false)"),
-                    "EvolvingTypesTest",
-                    "anItemThatCannotBeToldIsRefusedUntilANewJarGivesTheFieldUp"),
+                    "StoredFieldsTest",
+                    "aRollbackIsRefusedAndItsAdviceBringsTheOldLogicBack"),
             new ScriptedBug(
                     new PlantedBug(
                             "A lost constant is not looked for in keys",
@@ -71,7 +63,7 @@ final class DeploymentBugs {
                     "onlyAConstantThatIsStoredBlocksARollback"),
             new ScriptedBug(
                     new PlantedBug(
-                            "A field that returns is taken for a new one",
+                            "A type that only loses a field is not read again",
                             "codec/Evolution.java",
                             "|| !TypeShape.of(reader).equals(TypeShape.of(other))",
                             ""),
@@ -81,7 +73,7 @@ final class DeploymentBugs {
                     new PlantedBug(
                             "A deployment does not read messages again",
                             "updates/deploy/Reread.java",
-                            "if (next.program().mayRefuseMessagesOf(running))",
+                            "if (next.program().mayRefuseMessagesOf(trusted))",
                             "if (next == null)"),
                     "StoredDataTest",
                     "soDoesATimer"),

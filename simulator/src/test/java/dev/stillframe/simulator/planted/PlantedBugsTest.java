@@ -23,15 +23,20 @@ class PlantedBugsTest {
                     "if (hearing.reproduced ||",
                     "if (!hearing.against.isEmpty() || hearing.reproduced ||"),
             new PlantedBug(
-                    "A record that is made anew loses its unknown fields",
-                    "codec/UnknownFields.java",
-                    "stored.unknown.putAll(before.unknown);",
-                    ""),
+                    "A jar that lacks a stored field is deployed",
+                    "updates/lead/FieldCheck.java",
+                    "if (StoredFields.holdsUnknown(type.codec(), value))",
+                    "if (value == null)"),
             new PlantedBug(
-                    "A record that is moved or sent loses its unknown fields",
-                    "codec/UnknownFields.java",
-                    "reads.add(new Read(codec, value, bytes, source));",
-                    ""),
+                    "A message's new field is dropped by a group that has yet to switch",
+                    "updates/block/KnownFields.java",
+                    "if (!StoredFields.holdsUnknown(type.codec(), value))",
+                    "if (value != null)"),
+            new PlantedBug(
+                    "An erased field is forgotten before it is swept",
+                    "updates/deploy/Erasing.java",
+                    "standing.plus(added).store(",
+                    "standing.store("),
             new PlantedBug(
                     "A deployment's fence lets every row through",
                     "updates/lead/Fences.java",

@@ -140,30 +140,6 @@ final class UpdateBugs {
                     "aSplitAndAMergeFailNoKeyedCallAndEveryFrameSeesEachRowOnce"),
             new ScriptedBug(
                     new PlantedBug(
-                            "A row is rewritten without its unknown fields",
-                            "updates/block/UpdateRun.java",
-                            "kept.replacedAt(type, row)",
-                            "null"),
-                    "EvolvingTypesTest",
-                    "aFieldOutlivesARollbackAndAnUpdate"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "A renamed row loses its fields after a rollback",
-                            "updates/block/UpdateRun.java",
-                            "kept.noteDelete(type, row);",
-                            ""),
-                    "EvolvingTypesTest",
-                    "soIsARowThatIsDeletedAndMadeAnewElsewhere"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "A message is passed on without its unknown fields",
-                            "updates/block/KeptFields.java",
-                            "if (task.letter() != null)",
-                            "if (task == null)"),
-                    "EvolvingTypesTest",
-                    "andATimerAndAMessageThatTheOldVersionHandles"),
-            new ScriptedBug(
-                    new PlantedBug(
                             "A fence lets timers through", "updates/block/Transaction.java", "timed.add(posting);", ""),
                     "EvolvingTypesTest",
                     "notEvenANewLeaderAcceptsWhatAStricterDeploymentCouldNotRead"),

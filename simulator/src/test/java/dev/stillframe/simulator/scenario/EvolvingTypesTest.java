@@ -12,23 +12,18 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Fields, constants and subtypes come and go, and nothing that is stored changes or becomes unreadable. */
+/** Constants, subtypes and constructors come and go, and nothing that is stored changes or becomes unreadable. */
 class EvolvingTypesTest {
     private static final String SOURCE = """
             @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
             enum State { OPEN /*2 , CANCELLED 2*/ }
             sealed interface Pay {} record Cash() implements Pay {} /*2 record Card() implements Pay {} 2*/
             record Order(int id, State state, Pay pay) { /*3 Order { if (id < 0) throw new Rejected("no"); } 3*/ }
-            record Line(String sku /*2 , int off 2*/) {}
-            record User(int logins, List<Line> lines /*2 , int credit 2*/) {}
             @Service(name = "front") class Front {
                 @Exposed public static void send(Update cx, Order order) { cx.send(Back::put, order); }
                 @Exposed public static void later(Update cx, Order order) {
                     cx.sendAt(cx.now().plusSeconds(5), Back::put, order);
                     /*2 cx.sendAt(cx.now().plusSeconds(30 * 86_400), Back::remind, 1); 2*/
-                }
-                @Exposed public static void sendUser(Update cx, User user) {
-                    cx.sendAt(cx.now().plusSeconds(2), Back::forward, user);
                 }
                 @Exposed public static void queue(Update cx, Order order) { cx.send(Front::check, order); }
                 public static void check(Update cx, Order order) { send(cx, cx.call(Back::echo, order)); }
@@ -40,30 +35,12 @@ class EvolvingTypesTest {
             @Service(name = "back") class Back {
                 static final Table<Integer, Order> ORDERS = Table.of("orders", Integer.class, Order.class);
                 static final Table<State, Integer> COUNTS = Table.of("counts", State.class, Integer.class);
-                static final Table<Integer, User> USERS = Table.of("users", Integer.class, User.class);
                 @Exposed public static void put(Update cx, Order order) { cx.put(ORDERS, order.id(), order); }
                 @Exposed public static void count(Update cx, State state) { cx.put(COUNTS, state, 1); }
                 @Exposed public static void delete(Update cx, int id) { cx.delete(ORDERS, id); }
                 @Exposed public static Order order(Read cx, int id) { return cx.get(ORDERS, id).orElse(null); }
                 public static Order echo(Read cx, Order order) { return order; }
                 @Exposed public static int all(Read cx) { return cx.scan(ORDERS, null, null, 1000).size(); }
-                @Exposed public static void save(Update cx, User user) { cx.put(USERS, 1, user); }
-                @Exposed public static User user(Read cx) { return cx.get(USERS, 1).orElse(null); }
-                public static void forward(Update cx, User user) { cx.send(Back::save, user); }
-                @Exposed public static void remake(Update cx, String how) {
-                    User old = cx.get(USERS, 1).orElseThrow();
-                    User next = new User(old.logins() + 1, old.lines().stream().map(line -> new Line(line.sku() /*2 , 0 2*/)).toList() /*2 , 0 2*/);
-                    if (!how.equals("copy")) { cx.delete(USERS, 1); }
-                    switch (how) {
-                        case "send" -> cx.send(Back::save, next);
-                        case "unlike" -> cx.put(USERS, 2, new User(7, List.of() /*2 , 0 2*/));
-                        case "part" -> cx.put(USERS, 2, new User(1, old.lines() /*2 , 0 2*/));
-                        case "delete" -> {}
-                        case "back" -> cx.put(USERS, 1, next);
-                        case "whole" -> { cx.put(USERS, 1, old); cx.put(USERS, 2, next); }
-                        default -> cx.put(USERS, 2, next);
-                    }
-                }
                 /*2 public static void remind(Update cx, int id) {} 2*/
             }
             """;
@@ -72,72 +49,11 @@ class EvolvingTypesTest {
             TestJars.compile(SOURCE.replace("/*2", "").replace("2*/", ""));
     private static final byte[] STRICTER =
             TestJars.compile(SOURCE.replace("/*3", "").replace("3*/", ""));
-    private static final String RICH = "{'logins':0,'lines':[{'sku':'a','off':5}],'credit':500}";
     private static final String CANCELLED = "{'id':1,'state':'CANCELLED','pay':null}";
     private static final String BY_CARD = "{'id':1,'state':null,'pay':{'type':'Card'}}";
 
     /** The third group has no service. */
     private final Stage stage = new Stage(FIRST, 3);
-
-    @Test
-    void aFieldOutlivesARollbackAndAnUpdate() {
-        stage.cluster.deploy(SECOND, 1);
-        stage.update(0, "back.save", RICH).result();
-        stage.cluster.deploy(FIRST, 1);
-        stage.update(0, "back.save", "{'logins':1,'lines':[{'sku':'a'}]}").result();
-        stage.cluster.deploy(SECOND, 1);
-        stage.awaitOutcome(0, "back.user", "{}", RICH.replace("'logins':0", "'logins':1"));
-        stage.assertUnharmed();
-    }
-
-    @Test
-    void andATimerAndAMessageThatTheOldVersionHandles() {
-        stage.cluster.deploy(SECOND, 1);
-        stage.update(0, "front.send_user", RICH).result();
-        stage.cluster.deploy(FIRST, 1);
-        stage.awaitOutcome(0, "back.user", "{}", "{'logins':0,'lines':[{'sku':'a'}]}");
-        stage.cluster.deploy(SECOND, 1);
-        stage.awaitOutcome(0, "back.user", "{}", RICH);
-    }
-
-    @Test
-    void anItemThatCannotBeToldIsRefusedUntilANewJarGivesTheFieldUp() {
-        stage.cluster.deploy(SECOND, 1);
-        stage.update(0, "back.save", RICH).result();
-        stage.cluster.deploy(FIRST, 1);
-        String other = "{'logins':1,'lines':[{'sku':'b'}]}";
-        assertThat(stage.update(0, "back.save", other).message()).contains("fields of a version that was rolled back");
-        stage.cluster.deploy(STRICTER, 1);
-        stage.update(0, "back.save", other).result();
-    }
-
-    @Test
-    void soIsARowThatIsDeletedAndMadeAnewElsewhere() {
-        stage.cluster.deploy(SECOND, 1);
-        stage.update(0, "back.save", RICH).result();
-        stage.cluster.deploy(FIRST, 1);
-        assertThat(stage.update(0, "back.remake", "'move'").code()).isEqualTo("service_error");
-        assertThat(stage.update(0, "back.remake", "'send'").message()).contains("rolled back");
-        assertThat(stage.update(0, "back.remake", "'part'").message()).contains("rolled back");
-        assertThat(stage.update(0, "back.remake", "'unlike'").message()).contains("rolled back");
-        assertThat(stage.update(0, "back.remake", "'whole'").message()).contains("rolled back");
-        assertThat(stage.update(0, "back.remake", "'copy'").message()).contains("rolled back");
-        stage.update(0, "back.remake", "'back'").result();
-        stage.cluster.deploy(SECOND, 1);
-        stage.awaitOutcome(0, "back.user", "{}", RICH.replace("'logins':0", "'logins':1"));
-        stage.cluster.deploy(FIRST, 1);
-        stage.cluster.deploy(STRICTER, 1);
-        stage.update(0, "back.remake", "'move'").result();
-    }
-
-    @Test
-    void butARowCanBeDeleted() {
-        stage.cluster.deploy(SECOND, 1);
-        stage.update(0, "back.save", RICH).result();
-        stage.cluster.deploy(FIRST, 1);
-        stage.update(0, "back.remake", "'delete'").result();
-        stage.awaitOutcome(0, "back.user", "{}", "null");
-    }
 
     @Test
     void notEvenANewLeaderAcceptsWhatAStricterDeploymentCouldNotRead() {

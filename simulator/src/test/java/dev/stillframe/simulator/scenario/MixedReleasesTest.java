@@ -64,11 +64,12 @@ class MixedReleasesTest {
     /** The third group has no service. It only takes the deployment. */
     private final Stage stage = new Stage(FIRST, 3);
 
+    /** An old update could store what it is given, and so lose the colour. */
     @Test
     void anOldCallerMeetsANewCalleeOnEveryNode() {
         stage.upgradeAllBut(0, SECOND);
 
-        assertEveryRouteGives("'front 1: Item[name=back 2]'");
+        assertEveryRouteGives("'front 1: Item[name=back 2]'", "unavailable");
     }
 
     @Test
@@ -115,13 +116,17 @@ class MixedReleasesTest {
     }
 
     private void assertEveryRouteGives(String page) {
+        assertEveryRouteGives(page, page);
+    }
+
+    private void assertEveryRouteGives(String page, String kept) {
         for (boolean chase : List.of(false, true)) {
             for (Machine machine : stage.cluster.machines()) {
                 assertThat(stage.read(machine.node(), "front.page", chase).outcome())
                         .as(machine.name())
                         .isEqualTo(page);
             }
-            assertThat(stage.update(4, "front.keep", chase).outcome()).isEqualTo(page);
+            assertThat(stage.update(4, "front.keep", chase).outcome()).isEqualTo(kept);
         }
         stage.assertUnharmed();
     }

@@ -23,18 +23,18 @@ class ReturningTypesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            int cents                    | {'cents':5}                | long cents                   | Wallet.cents: the type changed from int to long
-            int cents                    | {'cents':5}                | int amount                   | removing [cents] while adding [amount]
-            List<Map<String, Small>> all | {'all':[{'a':{'n':5}}]}    | List<Map<String, Large>> all | Wallet.all[][].n: the type changed
-            Set<Small> all               | {'all':[{'n':5}]}          | Set<Large> all               | Wallet.all[].n: the type changed
-            Set<Small> all               | {'all':[{'n':5}]}          | Set<None> all                | the fields of a key cannot change
+            int cents                    | {'cents':5}             | long cents                   | Wallet.cents, but the type changed from int to long
+            int cents                    | {'cents':5}             | int amount                   | Wallet.cents, which this jar lacks
+            List<Map<String, Small>> all | {'all':[{'a':{'n':5}}]} | List<Map<String, Large>> all | Large.n, but the type changed
+            Set<Small> all               | {'all':[{'n':5}]}       | Set<Large> all               | Large.n, but the type changed
+            Set<Small> all               | {'all':[{'n':5}]}       | Set<None> all                | the fields of a key cannot change
             """)
     void aTableReturnsOnlyWithTheTypesOfItsRows(String fields, String row, String changed, String reason) {
         deploy(wallets(fields));
         stage.update(0, "bank.put", row).result();
         deploy(EMPTY);
 
-        assertThat(refusalOf(wallets(changed))).contains("bank.wallets: cannot read a row", reason);
+        assertThat(refusalOf(wallets(changed))).contains("bank.wallets: a row in bank holds", reason);
 
         deploy(wallets(fields + ", boolean added"));
         assertThat(stage.read(0, "bank.get", "{}").outcome()).isEqualTo(row.replaceAll("}$", ",'added':false}"));
@@ -42,10 +42,12 @@ class ReturningTypesTest {
     }
 
     @Test
-    void aTableMayReturnWithFewerFieldsOrWithOtherTypesOnceItIsDropped() {
+    void aTableMayReturnWithFewerFieldsIfTheyAreErasedOrWithOtherTypesOnceItIsDropped() {
         deploy(wallets("int cents, int spare"));
         stage.update(0, "bank.put", "{'cents':5,'spare':6}").result();
-        deploy(EMPTY, wallets("int cents"));
+        deploy(EMPTY);
+        assertThat(refusalOf(wallets("int cents"))).contains("--erase Wallet.spare");
+        stage.cluster.deploy(wallets("int cents"), 1, "Wallet.spare");
         assertThat(stage.read(0, "bank.get", "{}").outcome()).isEqualTo("{'cents':5}");
 
         deploy(EMPTY);
@@ -56,25 +58,25 @@ class ReturningTypesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            Optional<Small> price | {'n':5} | Optional<Large> price | Wallet.price.n: the type changed from int to long
-            int price             | 5       | long price            | Wallet.price: the type changed from int to long
-            Small price           | {'n':5} | Other price           | removing [n] while adding [m]
+            Optional<Small> price | {'n':5} | Optional<Large> price | null
+            int price             | 5       | long price            | 0
             """)
-    void soDoesAField(String field, String value, String changed, String reason) {
+    void aFieldChangesItsTypeOnlyByBeingErased(String field, String value, String changed, String absent) {
         deploy(wallets("int id, " + field));
         stage.update(0, "bank.put", "{'id':1,'price':" + value + "}").result();
-        deploy(wallets("int id"), wallets("int id, int unrelated"));
+        assertThat(refusalOf(wallets("int id, " + changed))).contains("the type changed from int to long");
+        assertThat(refusalOf(wallets("int id"))).contains("--erase Wallet.price");
 
-        assertThat(refusalOf(wallets("int id, int unrelated, " + changed))).contains(reason);
+        stage.cluster.deploy(wallets("int id"), 1, "Wallet.price");
+        deploy(wallets("int id, " + changed));
 
-        stage.update(0, "bank.clear", "{}").result();
-        deploy(wallets("int id, int unrelated, " + changed));
+        assertThat(stage.read(0, "bank.get", "{}").outcome()).isEqualTo("{'id':1,'price':" + absent + "}");
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            Small | {'n':5} | Large  | Large.n: the type changed from int to long
-            Small | {'n':5} | Other  | removing [n] while adding [m]
+            Small | {'n':5} | Large  | Large.n, but the type changed from int to long
+            Small | {'n':5} | Other  | Other.n, which this jar lacks
             Long  | 5       | Double | the type changed from Long to Double
             """)
     void aHandlerKeepsTheTypesOfItsTimers(String type, String value, String changed, String reason) {
@@ -82,9 +84,7 @@ class ReturningTypesTest {
         stage.update(0, "bank.later", value).result();
         deploy(handler(type, false));
 
-        assertThat(refusalOf(handler(changed, false)))
-                .as("a rollback")
-                .contains("bank.pay: cannot read a message", reason);
+        assertThat(refusalOf(handler(changed, false))).as("a rollback").contains("bank.pay: ", reason);
         assertThat(refusalOf(bank(payment(changed) + "record Unused() {}"))).contains(reason);
         deploy(EMPTY);
         assertThat(refusalOf(handler(changed, true)))
@@ -140,70 +140,17 @@ class ReturningTypesTest {
     }
 
     @Test
-    void orOneFieldForAnotherUnlessThatIsARename() {
-        deploy(wallets("int id"), wallets("int id, int coupons"));
-        stage.update(0, "bank.put", "{'id':1,'coupons':5}").result();
-        deploy(wallets("int id"), wallets("int id, int wishes"));
-        stage.update(0, "bank.put", "{'id':1,'wishes':6}").result();
-
-        deploy(wallets("int id, int coupons"));
-        assertThat(stage.read(0, "bank.get", "{}").outcome()).isEqualTo("{'id':1,'coupons':5}");
-
-        stage.update(0, "bank.clear", "{}").result();
-        deploy(EMPTY, wallets("int number, int coupons"));
-        stage.update(0, "bank.put", "{'number':1,'coupons':5}").result();
-        assertThat(refusalOf(wallets("int id, int coupons"))).contains("removing [number] while adding [id]");
-    }
-
-    @Test
-    void aRenameByWayOfAVersionWithBothIsOneAllTheSame() {
-        deploy(wallets("int id"), wallets("int id, int cents"));
-        deploy(wallets("int id, int cents, long amount"), wallets("int id, long amount"));
-        stage.update(0, "bank.put", "{'id':1,'amount':5}").result();
-
-        assertThat(refusalOf(wallets("int id, int cents"))).contains("removing [amount] while adding [cents]");
-    }
-
-    @Test
-    void twoRenamesInARowAreOneAllTheSame() {
-        deploy(wallets("int id"), wallets("int id, int cents"));
-        deploy(wallets("int id, int cents, long amount"), wallets("int id, long amount"));
-        deploy(wallets("int id, long amount, long total"), wallets("int id, long total"));
-        stage.update(0, "bank.put", "{'id':1,'total':5}").result();
-
-        assertThat(refusalOf(wallets("int id, int cents"))).contains("removing [total] while adding [cents]");
-    }
-
-    @Test
-    void aHiddenFieldKeepsItsTypeInAnotherTable() {
-        String archive = TABLE + """
-                static final Table<Integer, Wallet> OLD = Table.of("old", Integer.class, Wallet.class);
-                @Exposed public static void archive(Update cx) { cx.put(OLD, 1, cx.get(WALLETS, 1).get()); clear(cx); }
-                """;
+    void aFieldIsRenamedByCopyingItAndThenErasingTheOldOne() {
         deploy(wallets("int id, int cents"));
         stage.update(0, "bank.put", "{'id':1,'cents':5}").result();
-        deploy(bank("record Wallet(int id) {}" + archive));
-        stage.update(0, "bank.archive", "{}").result();
+        assertThat(refusalOf(wallets("int id, long amount"))).contains("Wallet.cents, which this jar lacks");
 
-        assertThat(refusalOf(bank("record Wallet(int id, long cents) {}" + archive)))
-                .contains("bank.old", "Wallet.cents: the type changed from int to long");
+        deploy(wallets("int id, int cents, long amount"));
+        stage.update(0, "bank.put", "{'id':1,'cents':5,'amount':5}").result();
+        stage.cluster.deploy(wallets("int id, long amount"), 1, "Wallet.cents");
 
-        deploy(bank("record Wallet(int id, long other) {}" + archive));
-    }
-
-    @Test
-    void soDoesACollectionOfCollections() {
-        String archive = TABLE + """
-                static final Table<Integer, Wallet> OLD = Table.of("old", Integer.class, Wallet.class);
-                @Exposed public static void archive(Update cx) { cx.put(OLD, 1, cx.get(WALLETS, 1).get()); clear(cx); }
-                """;
-        deploy(wallets("int id, List<List<Integer>> cents"));
-        stage.update(0, "bank.put", "{'id':1,'cents':[[5]]}").result();
-        deploy(bank("record Wallet(int id) {}" + archive));
-        stage.update(0, "bank.archive", "{}").result();
-
-        assertThat(refusalOf(bank("record Wallet(int id, List<List<Long>> cents) {}" + archive)))
-                .contains("bank.old", "the type changed from List<List<Integer>>");
+        assertThat(stage.read(0, "bank.get", "{}").outcome()).isEqualTo("{'id':1,'amount':5}");
+        assertThat(refusalOf(wallets("int id, int cents"))).contains("Wallet.amount, which this jar lacks");
     }
 
     private void deploy(byte[]... jars) {

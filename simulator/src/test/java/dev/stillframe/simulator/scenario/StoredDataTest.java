@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 /** A deployment is judged by all that earlier versions have stored, in every group. */
 class StoredDataTest {
     private static final String GOLD = "record User(int id, Tier tier) {} enum Tier { GOLD }";
-    private static final String PLAIN = "record User(int id) {}";
     private static final String BASIC = "record User(int id, Tier tier) {} enum Tier { BASIC }";
 
     private final Stage stage = new Stage(shop(GOLD), 2);
@@ -18,9 +17,8 @@ class StoredDataTest {
     @Test
     void oneRowAmongManyKeepsOutAVersionThatCannotReadIt() {
         stage.update(0, "users.put", "{\"id\": 99999, \"tier\": \"GOLD\"}").result();
-        stage.cluster.deploy(shop(PLAIN + """
-                @Exposed public static void fill(Update cx) { for (int i = 0; i < 2500; i++) put(cx, new User(i)); }
-                @Exposed public static void renew(Update cx, User user) { cx.delete(USERS, user.id()); put(cx, user); }
+        stage.cluster.deploy(shop(GOLD + """
+                @Exposed public static void fill(Update cx) { for (int i = 0; i < 2500; i++) put(cx, new User(i, null)); }
                 """), 1);
         stage.update(0, "users-0.fill", "{}").result();
         stage.update(0, "users-1.fill", "{}").result();
@@ -28,8 +26,6 @@ class StoredDataTest {
         assertThat(refusalOf(shop(BASIC))).contains("users.users: cannot read a row", "Tier has no \"GOLD\"");
 
         stage.update(0, "users.put", "{\"id\": 99999}").result();
-        assertThat(refusalOf(shop(BASIC))).contains("Tier has no \"GOLD\"");
-        stage.update(0, "users.renew", "{\"id\": 99999}").result();
         stage.cluster.deploy(shop(BASIC), 1);
         stage.assertUnharmed();
     }
@@ -50,7 +46,6 @@ class StoredDataTest {
     @Test
     void soDoesATimer() {
         stage.update(0, "users.later", "{\"id\": 1, \"tier\": \"GOLD\"}").result();
-        stage.cluster.deploy(shop(PLAIN), 1);
 
         assertThat(refusalOf(shop(BASIC))).contains("users.put: cannot read a message");
     }

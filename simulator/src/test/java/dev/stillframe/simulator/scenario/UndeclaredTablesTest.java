@@ -81,7 +81,8 @@ class UndeclaredTablesTest {
         assertThat(stage.administer(0, 0, new Command.Install(release, UNDECLARED))
                         .code())
                 .isEqualTo("ok");
-        assertThat(stage.administer(0, 0, new Command.Activate(release, true)).code())
+        assertThat(stage.administer(0, 0, new Command.Activate(release, true, List.of()))
+                        .code())
                 .isEqualTo("ok");
         stage.runFor(500);
     }

@@ -11,9 +11,13 @@ import dev.stillframe.core.runtime.call.Failure;
  * @param stamp that of the block in which it failed
  */
 public record FailedMessage(Message message, Failure failure, long stamp) {
-    static FailedMessage read(byte[] row) {
+    public static FailedMessage read(byte[] row) {
         Decoder in = new Decoder(row);
         return new FailedMessage(Message.read(in), Failure.read(in), in.i64());
+    }
+
+    public FailedMessage with(Letter other) {
+        return new FailedMessage(message.with(other), failure, stamp);
     }
 
     /** What an operator calls it. */

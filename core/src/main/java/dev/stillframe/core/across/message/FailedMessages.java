@@ -10,6 +10,7 @@ import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Code;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -81,8 +82,9 @@ public final class FailedMessages {
     }
 
     public static void remove(WritableRows state, FailedMessage failed) {
+        byte[] row = Objects.requireNonNull(state.get(failed.key()));
         state.delete(failed.key());
-        add(state, failed.message().channel().to(), new Totals(-1, -bytesOf(failed, failed.toBytes()), 0));
+        add(state, failed.message().channel().to(), new Totals(-1, -bytesOf(failed, row), 0));
     }
 
     public static void clearDiscarded(WritableRows state, String shard) {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param callback the sender's method that wants the outcome, if any
  * @param context what that method is given beside the outcome. With none, it may hold the time of a timer
  * @param reply the outcome, if this message calls a callback
- * @param maker stands for the release that made every record of the argument, or else of the outcome, during a rollback, if one did. None does before cluster version 3
  */
 public record Letter(
         String sender,
@@ -22,22 +21,11 @@ public record Letter(
         byte[] argument,
         @Nullable String callback,
         byte[] context,
-        @Nullable Result reply,
-        long maker) {
-    public static final long ANY_MAKER = 0;
-
+        @Nullable Result reply) {
     private static final int HAS_REPLY = 1;
-    private static final int HAS_MAKER = 2;
 
-    public Letter(
-            String sender,
-            String method,
-            byte[] argument,
-            @Nullable String callback,
-            byte[] context,
-            @Nullable Result reply) {
-        this(sender, method, argument, callback, context, reply, ANY_MAKER);
-    }
+    /** Some stored letters end in eight more bytes, which mean nothing. */
+    private static final int HAS_PADDING = 2;
 
     static Letter read(Decoder in) {
         String sender = in.string();
@@ -45,15 +33,10 @@ public record Letter(
         byte[] argument = in.bytes();
         String callback = in.optionalString();
         byte[] context = in.bytes();
-        int mark = in.below((HAS_REPLY | HAS_MAKER) + 1);
-        return new Letter(
-                sender,
-                method,
-                argument,
-                callback,
-                context,
-                (mark & HAS_REPLY) != 0 ? Result.read(in) : null,
-                (mark & HAS_MAKER) != 0 ? in.i64() : ANY_MAKER);
+        int mark = in.below((HAS_REPLY | HAS_PADDING) + 1);
+        Result reply = (mark & HAS_REPLY) != 0 ? Result.read(in) : null;
+        in.skip((mark & HAS_PADDING) != 0 ? Long.BYTES : 0);
+        return new Letter(sender, method, argument, callback, context, reply);
     }
 
     void write(Encoder out) {
@@ -62,19 +45,16 @@ public record Letter(
                 .bytes(argument)
                 .optionalString(callback)
                 .bytes(context)
-                .u8((reply != null ? HAS_REPLY : 0) | (maker != ANY_MAKER ? HAS_MAKER : 0));
+                .u8(reply != null ? HAS_REPLY : 0);
         if (reply != null) {
             Result.write(reply, out);
-        }
-        if (maker != ANY_MAKER) {
-            out.i64(maker);
         }
     }
 
     /** A timer's letter as it is sent. 0.2.0 ignores the context of a letter with no callback. */
     public Letter dueAt(long micros) {
         return new Letter(
-                sender, method, argument, null, new Encoder().varint(micros).toBytes(), null, maker);
+                sender, method, argument, null, new Encoder().varint(micros).toBytes(), null);
     }
 
     /** The earliest time that its handler may see, since the receiver's group may be behind the sender's. */
@@ -96,8 +76,8 @@ public record Letter(
         return callback == null ? null : new Letter(service, callback, context, null, new byte[0], outcome);
     }
 
-    public Letter madeBy(long release) {
-        return new Letter(sender, method, argument, callback, context, reply, release);
+    public Letter with(byte[] otherArgument, @Nullable Result otherReply) {
+        return new Letter(sender, method, otherArgument, callback, context, otherReply);
     }
 
     public long bytes() {

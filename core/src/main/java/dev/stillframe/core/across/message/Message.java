@@ -68,6 +68,10 @@ public record Message(
                 channel, new MessageName(name.run(), sequence), previousRun, request, fromGroup, stamp, letter);
     }
 
+    public Message with(Letter other) {
+        return new Message(channel, name, previousRun, request, fromGroup, stamp, other);
+    }
+
     public void write(Encoder out) {
         channel.write(out);
         if (name.run() == MessageName.NO_RUN) {

@@ -8,6 +8,7 @@ import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.catalog.Sweep;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
@@ -76,9 +77,12 @@ public record Move(String shard, long id, Phase phase, int peer, long epoch, Lis
         return state.get(StateKeys.Space.RESHARDS.key().toBytes()) != null;
     }
 
-    /** Whether no move may begin, since a resharding, a deployment or a drop is under way, or the group is yet to be equipped. */
+    /** Whether no move may begin, since a resharding, a deployment, its sweep or a drop is under way, or the group is yet to be equipped. */
     public static boolean mustWait(Rows state, long stamp) {
-        return isBarred(state) || Reservation.inForce(state, stamp) != null || Deployment.isUnconfirmed(state);
+        return isBarred(state)
+                || Reservation.inForce(state, stamp) != null
+                || Sweep.isUnderWay(state)
+                || Deployment.isUnconfirmed(state);
     }
 
     static List<Long> tablesOf(Shard shard) {

@@ -19,10 +19,16 @@ public final class Candidates {
      *
      * @param epoch the regime's when the fence went up. Rows that a move brings later have not passed it
      * @param checked whether the release has also read all that was stored before the fence
+     * @param erased the fields that its deployment gives up, which pass both the fence and that reading
      */
-    public record Candidate(Release release, long fromStamp, long untilStamp, long epoch, boolean checked) {
+    public record Candidate(
+            Release release, long fromStamp, long untilStamp, long epoch, boolean checked, List<String> erased) {
         public static Candidate unfenced(Release release) {
-            return new Candidate(release, 0, 0, 0, false);
+            return new Candidate(release, 0, 0, 0, false, List.of());
+        }
+
+        Candidate erasing(List<String> fields) {
+            return new Candidate(release, fromStamp, untilStamp, epoch, checked, fields);
         }
 
         public boolean isFencedAt(long stamp) {
@@ -34,10 +40,18 @@ public final class Candidates {
 
     public static List<Candidate> of(Rows state) {
         byte[] row = state.get(key());
-        return row == null
-                ? List.of()
-                : new Decoder(row)
-                        .list(in -> new Candidate(Release.read(in), in.varint(), in.varint(), in.varint(), in.bool()));
+        if (row == null) {
+            return List.of();
+        }
+        var in = new Decoder(row);
+        List<Candidate> all = in.list(
+                _ -> new Candidate(Release.read(in), in.varint(), in.varint(), in.varint(), in.bool(), List.of()));
+        // What each erases follows the list, if any does.
+        return in.remaining() == 0
+                ? all
+                : all.stream()
+                        .map(each -> each.erasing(in.list(Decoder::string)))
+                        .toList();
     }
 
     public static @Nullable Candidate find(Rows state, Release release) {
@@ -90,6 +104,9 @@ public final class Candidates {
             out.varint(candidate.fromStamp()).varint(candidate.untilStamp());
             out.varint(candidate.epoch()).bool(candidate.checked());
         });
+        if (all.stream().anyMatch(candidate -> !candidate.erased().isEmpty())) {
+            all.forEach(candidate -> row.list(candidate.erased(), (name, out) -> out.string(name)));
+        }
         state.put(key(), row.toBytes());
     }
 

@@ -4,6 +4,7 @@ import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.StoredFields;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
@@ -69,6 +70,7 @@ public record Question(String shard, String method, byte[] argument, int shards,
             throw new Refusal(Code.UNAVAILABLE, "a group runs another release in this frame: " + e.getMessage());
         }
         Invocation bound = Arguments.<@Nullable Invocation>convert(callee, limits, Code.SERVICE_ERROR, () -> {
+            StoredFields.requireKnown(read.argument(), argument);
             Object value = read.argument().fromBytes(argument);
             Shard owner = callee.count() == shards
                     ? callee

@@ -322,17 +322,15 @@ public final class BlockRun {
     public Effect commitWithoutReceipt(Item.Update item, @Nullable Execution execution) {
         Result result = item.inputs().failure();
         List<Effect.Sent> sent = new ArrayList<>();
-        long maker = Letter.ANY_MAKER;
         if (result == null && execution != null && execution.result() instanceof Result.Value value) {
             result = value;
-            maker = execution.transaction().resultMaker;
             take(execution.transaction(), sent);
         } else if (result == null) {
             // Only in a replay. The digest will differ from the leader's, and this replica will rebuild.
             result = new Failure(Code.SERVICE_ERROR, "the update did not run as it did on the leader");
         }
         if (item instanceof Item.Delivery delivery) {
-            acknowledge(delivery.message(), result, maker, sent);
+            acknowledge(delivery.message(), result, sent);
         }
         items.add(item);
         checks = updates < checks.length ? checks : Arrays.copyOf(checks, 2 * updates);
@@ -440,13 +438,13 @@ public final class BlockRun {
         ids = transaction.ids();
     }
 
-    private void acknowledge(Message message, Result result, long maker, List<Effect.Sent> sent) {
+    private void acknowledge(Message message, Result result, List<Effect.Sent> sent) {
         message.channel().markReceived(draft, message);
         Letter answer =
                 message.letter().answer(catalog.serviceNameOf(message.channel().to()), result);
         if (answer != null) {
             post(
-                    new Transaction.Posting(message.channel().reversed(), message.fromGroup(), answer.madeBy(maker)),
+                    new Transaction.Posting(message.channel().reversed(), message.fromGroup(), answer),
                     message.name(),
                     sent);
         }

@@ -48,9 +48,6 @@ public final class Transaction implements WritableRows {
     private long writeCount;
     private long ids;
 
-    /** The {@link Letter#maker} of the result that a callback is sent. */
-    long resultMaker = Letter.ANY_MAKER;
-
     private boolean madeIds;
     private @Nullable String timedShard;
 

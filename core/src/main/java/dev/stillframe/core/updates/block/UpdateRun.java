@@ -23,6 +23,7 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.StoredFields;
 import dev.stillframe.core.codec.UnknownNameException;
 import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.group.catalog.Shard;
@@ -59,7 +60,7 @@ final class UpdateRun extends Run implements Update {
 
     private final Task task;
     private final Transaction transaction;
-    private final KeptFields kept;
+    private final KnownFields known;
     private final ReadBack readBack;
     private final Answers answers;
     private final long time;
@@ -81,7 +82,7 @@ final class UpdateRun extends Run implements Update {
         this.task = task;
         this.transaction = transaction;
         transaction.keyedBy(task.shardKeyHash());
-        this.kept = new KeptFields(task, transaction, !replayed);
+        this.known = new KnownFields(transaction.base(), shard.program());
         this.readBack = new ReadBack(shard.program(), Budget.of(limits).allowance());
         this.answers = answers;
         this.time = time;
@@ -100,17 +101,13 @@ final class UpdateRun extends Run implements Update {
         Allowance allowance =
                 Budget.of(limits).allowance().withHeap(mostBuiltBytes).underOlderRules(replayed);
         Result result = null;
+        refusal = task.letter() == null || replayed ? null : known.refusalOf(method, task.letter());
         try {
-            Object value = method.run(this, task.invocation().argument(), task.outcome(), allowance);
+            Object value = refusal != null
+                    ? ServiceMethod.HALTED
+                    : method.run(this, task.invocation().argument(), task.outcome(), allowance);
             if (value != ServiceMethod.HALTED) {
                 result = new Result.Value(shard.program().metered(allowance, () -> encodeResult(value)));
-                if (refusal == null && kept.mayHaveLostOne()) {
-                    refusal = new Failure(
-                            Code.SERVICE_ERROR,
-                            path()
-                                    + " drops a record that has fields of a version that was rolled back, or moves, copies or reads one,"
-                                    + " and makes one of its type that might need them; deploy that version again, or a new jar, which gives those fields up");
-                }
             }
         } catch (Throwable e) {
             result = failureOf(e);
@@ -129,10 +126,13 @@ final class UpdateRun extends Run implements Update {
         TableType type = Tables.own(shard, table);
         byte[] row = keyOf(type, key);
         byte[] value = transaction.get(row);
+        requireKnown(type, value);
         if (!isWithinLimits()) {
             return halt();
         }
-        return value == null ? noRow(type, key) : cast(Optional.ofNullable(kept.readRow(type, row, value)));
+        return value == null
+                ? noRow(type, key)
+                : cast(Optional.ofNullable(type.value().fromBytes(value)));
     }
 
     @Override
@@ -140,7 +140,14 @@ final class UpdateRun extends Run implements Update {
         proceed();
         long maxBytes = limits.get(Limit.ALLOCATION_BYTES);
         List<Entry> rows = transaction.scan(range.affordable(maxBytes), maxBytes);
-        return isWithinLimits() ? kept.noteRows(table, Tables.decode(table, rows), rows) : halt();
+        rows.forEach(row -> requireKnown(table, row.value()));
+        return isWithinLimits() ? Tables.decode(table, rows) : halt();
+    }
+
+    private void requireKnown(TableType table, byte @Nullable [] row) {
+        if (refusal == null && !replayed) {
+            refusal = known.refusalOf(table, row);
+        }
     }
 
     @Override
@@ -155,8 +162,10 @@ final class UpdateRun extends Run implements Update {
         Objects.requireNonNull(value, "a row's value is null: use delete");
         requireReadable(
                 type.key().asValue(), () -> type.key().read(new Decoder(row, Long.BYTES, row.length - Long.BYTES)));
-        byte[] replaced = kept.appliesTo(type.value()) ? kept.replacedAt(type, row) : null;
-        transaction.put(row, encodeWhole(type.value(), value, replaced));
+        if (StoredFields.mayHoldRecords(type.value())) {
+            requireKnown(type, transaction.peek(row));
+        }
+        transaction.put(row, encodeStored(type.value(), value));
         haltIfRefused();
     }
 
@@ -170,7 +179,6 @@ final class UpdateRun extends Run implements Update {
             refuseToWrite(type, misplaced);
             return;
         }
-        kept.noteDelete(type, row);
         transaction.delete(row);
         haltIfRefused();
     }
@@ -228,7 +236,7 @@ final class UpdateRun extends Run implements Update {
                 target,
                 argument,
                 back.name(),
-                encodeWhole(back.argument(), context, null));
+                encodeStored(back.argument(), context));
     }
 
     @Override
@@ -310,7 +318,10 @@ final class UpdateRun extends Run implements Update {
     private @Nullable Object readAnswer(ServiceMethod read, byte[] bytes) {
         proceed();
         try {
-            return kept.readAnswer(read.result(), bytes);
+            if (!replayed) {
+                StoredFields.requireKnown(read.result(), bytes);
+            }
+            return read.result().fromBytes(bytes);
         } catch (VirtualMachineError e) {
             // The meter makes this over_budget.
             throw e;
@@ -347,15 +358,13 @@ final class UpdateRun extends Run implements Update {
 
     private Letter letterOf(
             ServiceMethod handler, @Nullable Object argument, @Nullable String callback, byte[] context) {
-        byte[] bytes = encodeWhole(handler.argument(), argument, null);
-        long maker = kept.makerOf(handler.argument());
-        return new Letter(shard.service().name(), handler.name(), bytes, callback, context, null, maker);
+        byte[] bytes = encodeStored(handler.argument(), argument);
+        return new Letter(shard.service().name(), handler.name(), bytes, callback, context, null);
     }
 
     private byte[] encodeResult(@Nullable Object value) {
         boolean sent = task.letter() != null && task.letter().callback() != null;
-        byte[] bytes = sent ? encodeWhole(method.result(), value, null) : encode(method.result(), value);
-        transaction.resultMaker = sent ? kept.makerOf(method.result()) : Letter.ANY_MAKER;
+        byte[] bytes = sent ? encodeStored(method.result(), value) : encode(method.result(), value);
         if (!task.forClient() || refusal != null) {
             return bytes;
         }
@@ -367,11 +376,10 @@ final class UpdateRun extends Run implements Update {
         return json;
     }
 
-    /** With the fields that only other versions know. */
-    private byte[] encodeWhole(Codec codec, @Nullable Object value, byte @Nullable [] replaced) {
-        byte[] known = encode(codec, value);
-        requireReadable(codec, () -> codec.fromBytes(known));
-        return refusal != null ? known : withinLimit(kept.restore(codec, value, known, replaced));
+    private byte[] encodeStored(Codec codec, @Nullable Object value) {
+        byte[] bytes = encode(codec, value);
+        requireReadable(codec, () -> codec.fromBytes(bytes));
+        return bytes;
     }
 
     private void requireReadable(Codec codec, Supplier<@Nullable Object> reading) {

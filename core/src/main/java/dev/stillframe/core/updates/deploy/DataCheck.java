@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes sure that a release can read all that its group will hold when it is activated. First its {@linkplain Fences
  * fence} goes up, and then it {@linkplain Reread reads} what was there before. If the fence has lapsed by the activation,
- * both are done again.
+ * or another try of the jar has erased other fields behind it, both are done again.
  */
 final class DataCheck {
     /** A fence outlives its deployer by this much, which is enough for both rounds. */
@@ -27,8 +27,10 @@ final class DataCheck {
     private final LeaderContext leading;
     private final Rereads rereads;
     private final boolean activating;
+    private final List<String> erased;
 
-    DataCheck(LeaderContext leading, Rereads rereads, boolean activating) {
+    DataCheck(LeaderContext leading, Rereads rereads, boolean activating, List<String> erased) {
+        this.erased = erased;
         this.leading = leading;
         this.rereads = rereads;
         this.activating = activating;
@@ -39,7 +41,7 @@ final class DataCheck {
     List<String> obstacles(BlockBuilder cut, Placement next) {
         Release release = next.release();
         Placement deployed = cut.run().catalog().placementOf(release.application());
-        if (Reread.isNeeded(deployed, next)) {
+        if (Reread.isNeeded(cut.run().state(), deployed, next, erased)) {
             return behindFence(cut, deployed, next);
         }
         if (!activating) {
@@ -52,7 +54,10 @@ final class DataCheck {
         Release release = next.release();
         long epoch = cut.run().regime().epoch();
         Candidate known = Candidates.find(cut.run().state(), release);
-        if (known == null || !known.isFencedAt(cut.stamp()) || known.epoch() != epoch) {
+        if (known == null
+                || !known.isFencedAt(cut.stamp())
+                || known.epoch() != epoch
+                || !known.erased().equals(erased)) {
             raise(cut, release, cut.stamp(), false);
             return null;
         }
@@ -65,7 +70,7 @@ final class DataCheck {
         Rows logged = leading.ledger().tip().state();
         Reread.Verdict verdict = leading.ledger().tip().stamp() < known.fromStamp()
                 ? null
-                : rereads.verdict(logged, deployed, next, known.fromStamp());
+                : rereads.verdict(logged, deployed, next, known);
         if (verdict == null || (verdict.mayPass() && cut.stamp() < known.fromStamp() + DRAIN_MICROS)) {
             return null;
         }
@@ -75,9 +80,10 @@ final class DataCheck {
         return verdict.obstacles();
     }
 
-    private static void raise(BlockBuilder cut, Release release, long fromStamp, boolean checked) {
+    private void raise(BlockBuilder cut, Release release, long fromStamp, boolean checked) {
         long epoch = cut.run().regime().epoch();
-        Candidates.put(cut.writes(), new Candidate(release, fromStamp, cut.stamp() + FENCE_MICROS, epoch, checked));
+        Candidates.put(
+                cut.writes(), new Candidate(release, fromStamp, cut.stamp() + FENCE_MICROS, epoch, checked, erased));
         cut.want();
     }
 }

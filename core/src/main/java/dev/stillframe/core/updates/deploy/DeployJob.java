@@ -16,7 +16,6 @@ import dev.stillframe.core.group.catalog.PossibleHome;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.catalog.RivalReleases;
-import dev.stillframe.core.group.catalog.RolledBackFields;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.catalog.TypeRecovery;
 import dev.stillframe.core.group.state.Rows;
@@ -46,6 +45,7 @@ public final class DeployJob implements Job {
     private final DataCheck data;
     private final Ticket ticket;
     private final Release release;
+    private final List<String> erased;
     private final boolean activating;
     private byte @Nullable [] jar;
     private final TurnWait turn;
@@ -54,7 +54,14 @@ public final class DeployJob implements Job {
     private boolean broughtJar;
 
     /** With a jar it installs, and without one it activates. */
-    public DeployJob(LeaderContext leading, Rereads rereads, Ticket ticket, Release release, byte @Nullable [] jar) {
+    public DeployJob(
+            LeaderContext leading,
+            Rereads rereads,
+            Ticket ticket,
+            Release release,
+            List<String> erased,
+            byte @Nullable [] jar) {
+        this.erased = erased;
         this.leading = leading;
         this.rereads = rereads;
         this.ticket = ticket;
@@ -66,7 +73,7 @@ public final class DeployJob implements Job {
                 past -> leading.catalogs().problemsOf(List.of(past)).findAny().isPresent();
         this.recovery = new TypeRecovery(leading.catalogs()::placement, isUnloadable);
 
-        this.data = new DataCheck(leading, rereads, activating);
+        this.data = new DataCheck(leading, rereads, activating, erased);
     }
 
     @Override
@@ -74,6 +81,11 @@ public final class DeployJob implements Job {
         try {
             if (activating && reservation(cut) == null) {
                 requireActive(cut);
+                // Another try of the jar may have activated it, and erased less.
+                Placement running = cut.run().catalog().placementOf(release.application());
+                if (running != null) {
+                    Erasing.activate(cut.writes(), running, running, erased);
+                }
                 cut.reply(ticket, new Answer(new byte[0]));
                 return true;
             }
@@ -161,7 +173,7 @@ public final class DeployJob implements Job {
         return true;
     }
 
-    /** Answers with the number by which this try can be abandoned, and with whether the group runs any application. */
+    /** Answers with the number by which this try can be abandoned, whether the group runs any application, and which erased fields it knows. */
     private Answer reserve(BlockBuilder cut, Placement placement) {
         long attempt = ticket.forward().attempt().number();
         placement
@@ -171,7 +183,6 @@ public final class DeployJob implements Job {
         Placement deployed = cut.run().catalog().placementOf(release.application());
         if (deployed != null) {
             Offers.note(cut.writes(), placement);
-            RolledBackFields.noteOffer(cut.writes(), deployed, placement);
             RivalReleases.offered(cut.writes(), placement, cut.run().moment());
         }
         boolean first = broughtJar && reservation(cut) == null;
@@ -182,6 +193,9 @@ public final class DeployJob implements Job {
         return new Answer(new Encoder()
                 .i64(attempt)
                 .bool(Deployment.runsAny(cut.run().state()))
+                .list(
+                        Erasing.knownAmong(erased, cut.run().state(), deployed, placement),
+                        (name, out) -> out.string(name))
                 .toBytes());
     }
 
@@ -261,6 +275,7 @@ public final class DeployJob implements Job {
         Rows state = cut.run().state();
         Leftovers before = Leftovers.of(state);
         Placement deployed = cut.run().catalog().placementOf(release.application());
+        Erasing.activate(cut.writes(), deployed, placement, erased);
         Leftovers after = before.after(deployed, placement, state);
         LeftKeys.forget(cut.writes(), placement, before.tablesFoundBy(placement));
         before.services().stream()
@@ -275,7 +290,6 @@ public final class DeployJob implements Job {
         }
         Candidates.activated(cut.writes(), release);
         if (deployed != null) {
-            RolledBackFields.note(cut.writes(), deployed, placement);
             RivalReleases.replaced(
                     cut.writes(),
                     deployed,

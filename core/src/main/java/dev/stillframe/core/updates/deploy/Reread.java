@@ -8,12 +8,14 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Erasures;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.updates.lead.FieldCheck;
 import dev.stillframe.core.updates.lead.StoredDataCheck;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -52,30 +54,38 @@ final class Reread {
 
     private Iterator<Runnable> current = Collections.emptyIterator();
 
-    Reread(Rows state, @Nullable Placement deployed, Placement next, Limits limits) {
+    Reread(Rows state, @Nullable Placement deployed, Placement next, List<String> erased, Limits limits) {
         Program running = deployed == null ? null : deployed.program();
         this.state = state;
         this.dropped = Leftovers.of(state).services().stream()
                 .filter(Leftovers.Service::dropped)
                 .map(Leftovers.Service::name)
                 .toList();
-        this.lasting = new StoredDataCheck(state, deployed, next, limits);
+        this.lasting = new StoredDataCheck(state, deployed, next, erased, limits);
         this.queued = lasting.anew();
-        doubtfulTables(running, next)
+        Program trusted = isUnchecked(state, next) ? null : running;
+        doubtfulTables(trusted, next)
                 .forEach(table ->
                         next.shardsOf(table.service()).forEach(shard -> sources.add(() -> rows(shard, table))));
-        if (next.program().mayRefuseMessagesOf(running)) {
+        if (next.program().mayRefuseMessagesOf(trusted)) {
             addQueues();
             addTimersAndFailures();
         }
     }
 
     /** Whether one release could fail to read anything that another reads. */
-    static boolean isNeeded(@Nullable Placement deployed, Placement next) {
-        Program running = deployed == null ? null : deployed.program();
-        return (deployed == null || !deployed.release().equals(next.release()))
-                && (doubtfulTables(running, next).findAny().isPresent()
-                        || next.program().mayRefuseMessagesOf(running));
+    static boolean isNeeded(Rows state, @Nullable Placement deployed, Placement next, List<String> erased) {
+        if (deployed != null && deployed.release().equals(next.release())) {
+            return !erased.isEmpty() && isUnchecked(state, next);
+        }
+        Program trusted = deployed == null || isUnchecked(state, next) ? null : deployed.program();
+        return doubtfulTables(trusted, next).findAny().isPresent()
+                || next.program().mayRefuseMessagesOf(trusted);
+    }
+
+    /** If so, the running release may lack stored fields, so that it says nothing to have the same types. */
+    private static boolean isUnchecked(Rows state, Placement next) {
+        return !Erasures.areOnRecord(state, next.release().application());
     }
 
     /** Reads some more, and returns whether all has been read. */
@@ -93,10 +103,25 @@ final class Reread {
     }
 
     Verdict verdict() {
-        List<String> all = Stream.concat(lasting.obstacles().stream(), queued.obstacles().stream())
+        List<FieldCheck.Finding> fields = Stream.of(lasting, queued)
+                .flatMap(check -> check.fields().values().stream())
+                .toList();
+        List<String> all = Stream.of(lasting.obstacles(), queued.obstacles(), FieldCheck.adviceOn(fields))
+                .flatMap(List::stream)
                 .distinct()
                 .toList();
         return new Verdict(all, !all.isEmpty() && lasting.obstacles().isEmpty());
+    }
+
+    /** Reads all the rest, and returns the obstacles that are fields. */
+    List<String> lackedFields() {
+        for (boolean ended = false; !ended; ) {
+            ended = advance();
+        }
+        return Stream.of(lasting, queued)
+                .flatMap(check -> check.fields().keySet().stream())
+                .distinct()
+                .toList();
     }
 
     private long steps() {

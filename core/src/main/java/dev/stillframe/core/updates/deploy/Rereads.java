@@ -1,10 +1,12 @@
 package dev.stillframe.core.updates.deploy;
 
+import dev.stillframe.core.group.catalog.Candidates.Candidate;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +21,13 @@ public final class Rereads {
         final @Nullable Release deployed;
 
         final long fencedAt;
+        final List<String> erased;
 
         Reread.@Nullable Verdict verdict;
 
-        Progress(Release next, @Nullable Release deployed, long fencedAt) {
-            this.fencedAt = fencedAt;
+        Progress(Release next, @Nullable Release deployed, Candidate fence) {
+            this.fencedAt = fence.fromStamp();
+            this.erased = fence.erased();
             this.next = next;
             this.deployed = deployed;
         }
@@ -40,9 +44,9 @@ public final class Rereads {
      * Why a release cannot read what is stored, or null until that is known.
      *
      * @param snapshot rows that never change, for another thread to read
-     * @param fencedAt since when nothing unreadable has been added to them. A verdict from behind another fence is void
+     * @param fence has kept anything unreadable out of them since it went up. A verdict from behind another fence is void
      */
-    Reread.@Nullable Verdict verdict(Rows snapshot, @Nullable Placement deployed, Placement next, long fencedAt) {
+    Reread.@Nullable Verdict verdict(Rows snapshot, @Nullable Placement deployed, Placement next, Candidate fence) {
         String application = next.release().application();
         Release running = deployed == null ? null : deployed.release();
         Progress progress = byApplication.get(application);
@@ -53,15 +57,18 @@ public final class Rereads {
         if (progress != null
                 && progress.next.equals(next.release())
                 && Objects.equals(progress.deployed, running)
-                && progress.fencedAt == fencedAt) {
+                && progress.fencedAt == fence.fromStamp()
+                && progress.erased.equals(fence.erased())) {
             byApplication.remove(application);
             return progress.verdict;
         }
-        var started = new Progress(next.release(), running, fencedAt);
+        var started = new Progress(next.release(), running, fence);
         byApplication.put(application, started);
         node.host()
                 .bulkWorker()
-                .submit(() -> new Reread(snapshot, deployed, next, node.limits()), reread -> advance(reread, started));
+                .submit(
+                        () -> new Reread(snapshot, deployed, next, fence.erased(), node.limits()),
+                        reread -> advance(reread, started));
         return null;
     }
 

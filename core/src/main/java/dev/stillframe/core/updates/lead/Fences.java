@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** Keeps out of the block that is being cut whatever a release that is being deployed could not read. Only the leader judges that. */
 public final class Fences {
     /** {@code code} is null until it is loaded. */
-    private record Fence(Release release, @Nullable Placement code) {}
+    private record Fence(
+            Release release, List<String> erased, @Nullable Placement code) {}
 
     private final List<Fence> fences = new ArrayList<>();
     private final Map<Release, StoredDataCheck> readers = new HashMap<>();
@@ -48,7 +49,7 @@ public final class Fences {
         readers.clear();
         for (Candidates.Candidate candidate : Candidates.of(previous)) {
             if (candidate.isFencedAt(stamp)) {
-                fences.add(new Fence(candidate.release(), catalogs.placement(candidate.release())));
+                fences.add(new Fence(candidate.release(), candidate.erased(), catalogs.placement(candidate.release())));
             }
         }
     }
@@ -112,6 +113,7 @@ public final class Fences {
                                     cut.run().state(),
                                     shard.placement(),
                                     code.with(cut.run().catalog().homes()),
+                                    fence.erased(),
                                     limits))
                     .anew();
             List<String> obstacles = cut.guarded(subject, () -> trial.apply(next));

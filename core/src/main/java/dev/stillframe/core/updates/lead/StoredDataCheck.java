@@ -8,6 +8,7 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.app.StoredType;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.base.cluster.Limits;
@@ -23,6 +24,7 @@ import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Result;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,8 +36,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tries rows and messages with a release that is to be deployed: it must read them, and take them for what their writers
- * meant. What the deployed release cannot read either is no obstacle, since that would keep out its fix. One thread at a
+ * Tries rows and messages with a release that is to be deployed: it must read them, take them for what their writers
+ * meant, and {@linkplain FieldCheck know their fields}. What the deployed release cannot read either is no obstacle, since that would keep out its fix. One thread at a
  * time uses this.
  */
 public final class StoredDataCheck {
@@ -55,12 +57,16 @@ public final class StoredDataCheck {
     private final Function<ServiceMethod, @Nullable String> missingStepOf;
     private final Map<String, Shard> shards;
     private final Map<String, String> obstacles = new LinkedHashMap<>();
+    private final FieldCheck fieldCheck;
+    private final Map<String, FieldCheck.Finding> fields = new LinkedHashMap<>();
     private long steps;
 
-    public StoredDataCheck(Rows state, @Nullable Placement deployed, Placement next, Limits limits) {
+    public StoredDataCheck(
+            Rows state, @Nullable Placement deployed, Placement next, List<String> erased, Limits limits) {
         Program running = deployed == null ? null : deployed.program();
         String application = next.release().application();
         Map<String, TypeHistory> histories = new HashMap<>();
+        this.fieldCheck = new FieldCheck(state, running, next.program(), erased);
         this.homes = next.homes();
         this.leftovers = Leftovers.of(state);
         this.deployed = running;
@@ -84,6 +90,7 @@ public final class StoredDataCheck {
     }
 
     private StoredDataCheck(StoredDataCheck other) {
+        this.fieldCheck = other.fieldCheck;
         this.homes = other.homes;
         this.leftovers = other.leftovers;
         this.unrecorded = other.unrecorded;
@@ -100,7 +107,12 @@ public final class StoredDataCheck {
         return new StoredDataCheck(this);
     }
 
-    /** The first reason for each table and each method. */
+    /** The obstacles that are fields, by their reasons. */
+    public Map<String, FieldCheck.Finding> fields() {
+        return Collections.unmodifiableMap(fields);
+    }
+
+    /** The first reason for each table and each method, and one for each of their fields that stands in the way. */
     public List<String> obstacles() {
         return List.copyOf(obstacles.values());
     }
@@ -119,7 +131,7 @@ public final class StoredDataCheck {
 
     public void tryRow(Shard shard, TableType table, Entry row) {
         String what = table + ": cannot read a row";
-        judgeTypes(shard, what, history -> history.misreading(table, row.value(), rollback));
+        judgeFields(shard, table, "row", StoredType.of(table), row.value());
         judge(shard, what, row.value().length, reader -> {
             TableType own = reader.rowsOf(table);
             if (own != null) {
@@ -249,12 +261,30 @@ public final class StoredDataCheck {
                             + unrecorded.get(shard.service().name()) + ", or `stillframe drop " + shard.service()
                             + "`");
         } else if (shard != null && method != null) {
-            judgeTypes(
-                    shard,
-                    method + ": cannot read a message",
-                    history -> history.misreading(method, argument, outcome, rollback));
+            tryPart(shard, method, StoredType.argumentOf(method), argument);
+            if (outcome != null) {
+                tryPart(shard, method, StoredType.outcomeOf(method), outcome);
+            }
         }
         return method;
+    }
+
+    private void tryPart(Shard shard, ServiceMethod method, StoredType type, byte[] value) {
+        String what = method + ": cannot read a message";
+        judgeTypes(shard, what, history -> history.misreading(type));
+        if (!obstacles.containsKey(what)) {
+            judgeFields(shard, method, "message", type, value);
+        }
+    }
+
+    private void judgeFields(Shard shard, Object owner, String noun, StoredType type, byte[] value) {
+        for (FieldCheck.Finding finding : fieldCheck.findingsIn(type, value)) {
+            obstacles.computeIfAbsent(owner + " " + finding.field(), _ -> {
+                String reason = owner + ": a " + noun + " in " + shard.name() + " holds " + finding.reason();
+                fields.put(reason, finding);
+                return reason;
+            });
+        }
     }
 
     private void tryCall(

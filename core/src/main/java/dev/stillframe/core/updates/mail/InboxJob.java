@@ -426,7 +426,10 @@ final class InboxJob implements Job {
             long roomBytes = skipped && StateQuota.admitsSkipped(leading, cut)
                     ? Long.MAX_VALUE
                     : node.settings().heapShareBytes(Limit.FAILED_MESSAGE_HEAP_PERCENT);
-            if (!FailedMessages.keep(cut.writes(), new FailedMessage(message, failure, cut.stamp()), roomBytes)) {
+            var letters = new ErasedLetters(cut.run().state(), cut.run().catalog());
+            var failed = new FailedMessage(
+                    message.with(letters.stripArrived(channel.to(), message.letter())), failure, cut.stamp());
+            if (!FailedMessages.keep(cut.writes(), failed, roomBytes)) {
                 return waitBecause((skipped ? Stalled.SKIP_STOPPED + ": " : "") + "it fails, and "
                         + Topology.groupName(node.group())
                         + " has no room for more failed messages ("

@@ -16,6 +16,7 @@ import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Equipment;
 import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Sweep;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.EpochRegister;
@@ -40,9 +41,11 @@ import dev.stillframe.core.updates.block.KeyInheritance;
 import dev.stillframe.core.updates.block.ReceiptIndex;
 import dev.stillframe.core.updates.deploy.DeployJob;
 import dev.stillframe.core.updates.deploy.DropJob;
+import dev.stillframe.core.updates.deploy.Erasing;
 import dev.stillframe.core.updates.deploy.RenewalJob;
 import dev.stillframe.core.updates.deploy.Rereads;
 import dev.stillframe.core.updates.deploy.ReserveJob;
+import dev.stillframe.core.updates.deploy.SweepJob;
 import dev.stillframe.core.updates.deploy.TurnWait;
 import dev.stillframe.core.updates.lead.Backlog;
 import dev.stillframe.core.updates.lead.BlockBuilder;
@@ -118,6 +121,7 @@ public final class Proposer {
     /** What the next blocks may forget of each channel. */
     private final Map<Channel, Long> prunes = new LinkedHashMap<>();
 
+    private boolean sweeping;
     private boolean leftOver;
     private long lastStamp;
     private boolean abdicated;
@@ -276,8 +280,11 @@ public final class Proposer {
                 yield job;
             }
             case Command.Recall recall -> new RecallJob(ticket, recall.request(), recall.layout());
-            case Command.Install install -> new DeployJob(leading, rereads, ticket, install.release(), install.jar());
-            case Command.Activate activate -> new DeployJob(leading, rereads, ticket, activate.release(), null);
+            case Command.Install install ->
+                new DeployJob(leading, rereads, ticket, install.release(), install.erased(), install.jar());
+            case Command.Activate activate ->
+                new DeployJob(leading, rereads, ticket, activate.release(), activate.erased(), null);
+            case Command.AwaitSweep _ -> Erasing.awaitSweep(ticket, node::now);
             case Command.Equip equip ->
                 new RequestJob(
                         ticket,
@@ -393,6 +400,10 @@ public final class Proposer {
         if (rejoiner.isApart() && jobCount() == 0 && TimerSorting.of(tip.state()) != null) {
             add(new TimerJob(leading));
         }
+        if (!sweeping && Sweep.isUnderWay(tip.state())) {
+            sweeping = true;
+            add(new SweepJob(node.group()));
+        }
         long tick = tick();
         boolean sealDue =
                 leading.seals().wanted() > tip.stamp() || tick / Seals.IDLE_MICROS > tip.stamp() / Seals.IDLE_MICROS;
@@ -489,6 +500,7 @@ public final class Proposer {
                         mover.warnings(),
                         resharder.warnings(),
                         mail.warnings(),
+                        SweepJob.warnings(ledger.certified().state()),
                         leading.repairs().warnings())
                 .flatMap(Function.identity());
     }
@@ -538,6 +550,7 @@ public final class Proposer {
 
     private void ended(Job job) {
         mail.ended(UntilStopped.unwrapped(job));
+        sweeping &= !(job instanceof SweepJob);
     }
 
     private void offer(AppliedBlock tip, long tick, boolean sealDue) {

@@ -32,10 +32,14 @@ public sealed interface Command {
     /** Commits a block, so that its stamp is later than every update acknowledged so far. */
     record Barrier() implements Command {}
 
-    /** The first half of a deployment. */
-    record Install(Release release, byte[] jar) implements Command {
+    /** The first half of a deployment, which is to give up the stored fields that {@code erased} names. */
+    record Install(Release release, byte[] jar, List<String> erased) implements Command {
         /** Ends the refusal of a group that is still reading its rows. */
         public static final String UNFINISHED = " with this jar; deploy it again to get the verdict";
+
+        public Install(Release release, byte[] jar) {
+            this(release, jar, List.of());
+        }
     }
 
     /** Ends a deployment whose first half has failed. */
@@ -49,11 +53,14 @@ public sealed interface Command {
      *
      * @param anyRuns whether some group said in the first half that it runs an application
      */
-    record Activate(Release release, boolean anyRuns) implements Command {
+    record Activate(Release release, boolean anyRuns, List<String> erased) implements Command {
         public Activate(Release release) {
-            this(release, false);
+            this(release, false, List.of());
         }
     }
+
+    /** Asks for an answer once the group has taken all erased fields out of its rows. */
+    record AwaitSweep() implements Command {}
 
     /** Gives a new group one of an older group's jars, or at last all of its shared rows. */
     record Equip(List<Entry> rows, boolean last) implements Command {}
@@ -115,9 +122,9 @@ public sealed interface Command {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
             case 1 -> new Barrier();
             case 30 -> new Stop();
-            case 2 -> new Install(Release.read(in), in.bytes());
-            case 3 -> new Activate(Release.read(in));
-            case 22 -> new Activate(Release.read(in), true);
+            case 2 -> new Install(Release.read(in), in.bytes(), in.list(Decoder::string));
+            case 3 -> new Activate(Release.read(in), in.bool(), in.list(Decoder::string));
+            case 22 -> new AwaitSweep();
             case 5 -> new Messages(Triage.read(in));
             case 6 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE));
             case 20 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE), true);
@@ -156,9 +163,13 @@ public sealed interface Command {
             case Stop _ -> out.u8(30);
             case Install install -> {
                 install.release().write(out.u8(2));
-                out.bytes(install.jar());
+                out.bytes(install.jar()).list(install.erased(), (name, to) -> to.string(name));
             }
-            case Activate activate -> activate.release().write(out.u8(activate.anyRuns() ? 22 : 3));
+            case Activate activate -> {
+                activate.release().write(out.u8(3));
+                out.bool(activate.anyRuns()).list(activate.erased(), (name, to) -> to.string(name));
+            }
+            case AwaitSweep _ -> out.u8(22);
             case Equip equip ->
                 out.u8(14)
                         .list(equip.rows(), (row, to) -> to.bytes(row.key()).bytes(row.value()))
@@ -197,6 +208,7 @@ public sealed interface Command {
                     Stop _,
                     WriteOff _,
                     Activate _,
+                    AwaitSweep _,
                     Reserve _,
                     Renew _,
                     Unreserve _,

@@ -50,7 +50,7 @@ public final class Deployer {
     private record Checked(@Nullable Release release, String problem) {}
 
     /** A group's answer in the first round. */
-    private record Reserved(long attempt, boolean runsAny) {}
+    private record Reserved(long attempt, boolean runsAny, List<String> knownFields) {}
 
     public static Failure noMemoryFor(byte[] jar, String who) {
         return new Failure(
@@ -59,8 +59,19 @@ public final class Deployer {
                         + " KiB: try again, make the jar smaller, or give the nodes a larger heap");
     }
 
-    /** {@code past} has the versions that this node knows to have run. */
-    public void deploy(byte[] jar, int spread, Catalogs catalogs, List<String> past, Consumer<Response> done) {
+    /**
+     * Answers once every group runs the jar.
+     *
+     * @param erased the stored fields that the jar lacks, and whose data is to be deleted
+     * @param past the versions that this node knows to have run
+     */
+    public void deploy(
+            byte[] jar,
+            int spread,
+            List<String> erased,
+            Catalogs catalogs,
+            List<String> past,
+            Consumer<Response> done) {
         boolean same = spread == Release.SAME_SPREAD;
         if (!same && (spread < 1 || spread > Release.MAX_SPREAD)) {
             done.accept(new Failure(Code.BAD_REQUEST, "the spread must be from 1 to " + Release.MAX_SPREAD));
@@ -70,7 +81,7 @@ public final class Deployer {
             done.accept(noMemoryFor(jar, node.topology().nodeName(node.self())));
             return;
         }
-        node.host().bulkWorker().submit(() -> check(jar, same ? 1 : spread, catalogs, past), checked -> {
+        node.host().bulkWorker().submit(() -> check(jar, same ? 1 : spread, erased, catalogs, past), checked -> {
             node.timers().refresh();
             Release release = checked.release();
             if (release == null) {
@@ -78,10 +89,12 @@ public final class Deployer {
                 return;
             }
             if (same && catalogs.spreadOf(release.application()) > 1) {
-                deploy(jar, catalogs.spreadOf(release.application()), catalogs, past, done);
+                deploy(jar, catalogs.spreadOf(release.application()), erased, catalogs, past, done);
                 return;
             }
-            inEveryGroup((groups, then) -> install(groups, release, jar, then), ending(done));
+            var install = new Command.Install(
+                    release, jar, erased.stream().distinct().sorted().toList());
+            inEveryGroup((groups, then) -> install(groups, install, then), ending(done));
         });
     }
 
@@ -108,18 +121,25 @@ public final class Deployer {
         });
     }
 
-    private void install(List<Integer> groups, Release release, byte[] jar, Consumer<Response> done) {
-        gather(groups, new Command.Install(release, jar), 0, ROUND_MICROS, (replies, installed) -> {
-            List<Failure> failures = failuresAmong(replies);
+    private void install(List<Integer> groups, Command.Install install, Consumer<Response> done) {
+        Release release = install.release();
+        gather(groups, install, 0, ROUND_MICROS, (replies, installed) -> {
             List<Reserved> reserved = replies.values().stream()
                     .filter(Answer.class::isInstance)
                     .map(reply -> ((Answer) reply).json())
                     .map(Decoder::new)
-                    .map(in -> new Reserved(in.i64(), in.bool()))
+                    .map(in -> new Reserved(in.i64(), in.bool(), in.list(Decoder::string)))
                     .toList();
+            List<Failure> failures = reserved.size() < replies.size()
+                    ? failuresAmong(replies)
+                    : ErasedNames.neverHad(
+                            install.erased(),
+                            reserved.stream()
+                                    .flatMap(each -> each.knownFields().stream())
+                                    .toList());
             if (failures.isEmpty()) {
                 boolean anyRuns = reserved.stream().anyMatch(Reserved::runsAny);
-                activate(groups, new Command.Activate(release, anyRuns), installed, done);
+                activate(groups, new Command.Activate(release, anyRuns, install.erased()), installed, done);
             } else {
                 List<Integer> willing = groups.stream()
                         .filter(group -> replies.get(group) instanceof Answer)
@@ -221,29 +241,38 @@ public final class Deployer {
         });
     }
 
+    /** The groups sweep by themselves, so waiting for that only lets the answer say that the data is gone. */
     private void activate(List<Integer> groups, Command.Activate activate, long installed, Consumer<Response> done) {
-        tell(
-                groups,
-                activate,
-                installed,
-                (failures, activated) -> done.accept(
-                        failures.isEmpty()
-                                ? answer(activate.release(), activated)
-                                : new Failure(
-                                        Code.OUTCOME_UNKNOWN,
-                                        "only some groups may run the new release, so deploy again: "
-                                                + failures.getFirst().message())));
+        Release release = activate.release();
+        tell(groups, activate, installed, (failures, activated) -> {
+            if (!failures.isEmpty()) {
+                done.accept(new Failure(
+                        Code.OUTCOME_UNKNOWN,
+                        "only some groups may run the new release, so deploy again"
+                                + (activate.erased().isEmpty() ? ": " : ", with the same --erase: ")
+                                + failures.getFirst().message()));
+            } else if (activate.erased().isEmpty()) {
+                done.accept(answer(release, activated, false));
+            } else {
+                tell(
+                        groups,
+                        new Command.AwaitSweep(),
+                        activated,
+                        (unswept, _) -> done.accept(answer(release, activated, !unswept.isEmpty())));
+            }
+        });
     }
 
-    private Checked check(byte[] jar, int spread, Catalogs catalogs, List<String> past) {
+    private Checked check(byte[] jar, int spread, List<String> erased, Catalogs catalogs, List<String> past) {
         String hash = Release.versionOf(jar);
         try {
             Program program = past.contains(hash)
                     ? catalogs.loadAccepted(jar, spread)
                     : node.host().load(jar, spread);
-            return program.undeclaredTables().isEmpty()
-                    ? new Checked(new Release(program.name(), hash, spread), "")
-                    : new Checked(null, program.name() + " cannot be deployed: " + program.whyUndeclared());
+            String problem = program.undeclaredTables().isEmpty()
+                    ? ErasedNames.problemsWith(erased, program)
+                    : program.name() + " cannot be deployed: " + program.whyUndeclared();
+            return new Checked(problem.isEmpty() ? new Release(program.name(), hash, spread) : null, problem);
         } catch (InvalidApplication e) {
             return new Checked(null, String.valueOf(e.getMessage()));
         }
@@ -318,10 +347,13 @@ public final class Deployer {
                 .toList();
     }
 
-    private Answer answer(Release release, long stamp) {
+    private Answer answer(Release release, long stamp, boolean erasing) {
         byte[] result = Json.object(out -> {
             out.writeStringField("application", release.application());
             out.writeStringField("version", release.version());
+            if (erasing) {
+                out.writeBooleanField("erasing", true);
+            }
         });
         return new Answer(Json.result(result, out -> tokens.writeJson(new Heights(0), stamp, out)));
     }

@@ -11,6 +11,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Erasures;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PastReleases;
@@ -42,40 +43,34 @@ class UnrecordedTypesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            int                  | 5
-            char                 | "c"
-            Instant              | "2027-01-31T09:30:00Z"
-            List<Long>           | [5]
-            Map<String, Integer> | {"a":5}
-            Set<UUID>            | ["0c4e5f0a-7d1b-4000-8000-000000000000"]
-            Map<String, List<Integer>>                           | {"a":[5]}
-            Map<String, List<Integer>>                           | {"a":[]}
-            Optional<List<Set<Long>>>                            | [[5],null,[]]
-            List<List<List<List<Optional<Duration>>>>>           | [[[["PT1S"]]]]
-            Map<Long, Map<String, Map<LocalDate, List<Double>>>> | {"1":{"a":{"2027-01-31":[0.5]}}}
+            int                                                 | 5
+            Set<UUID>                                           | ["0c4e5f0a-7d1b-4000-8000-000000000000"]
+            Map<Long, Map<Long, Map<Long, Map<Long, Long>>>>    | {"1":{"1":{"1":{"1":1}}}}
             """)
-    void aFieldCannotReturnWithAnotherType(String type, String value) throws InvalidApplication {
+    void aFieldKeepsOutEveryJarThatLacksItOrGivesItAnotherType(String type, String value) throws InvalidApplication {
         Entry row = rowWith(type, value);
 
-        assertThat(obstacles(row, "int id, long credit"))
-                .singleElement()
-                .asString()
-                .contains("Account.credit: the type changed from " + type + " to long");
+        for (String fields : List.of("int id", "int id, long credit", "int id, long other")) {
+            assertThat(obstacles(row, fields)).singleElement().asString().contains("Account.0x", "not on record");
+        }
         assertThat(obstacles(row, "int id, " + type + " credit")).isEmpty();
-        assertThat(obstacles(row, "int id, long other")).isEmpty();
     }
 
     @Test
-    void oneThatIsNestedTooDeepToTellKeepsOutAnyNewField() throws InvalidApplication {
-        String type = "Map<Long, Map<Long, Map<Long, Map<Long, Long>>>>";
-        Entry row = rowWith(type, "{\"1\":{\"1\":{\"1\":{\"1\":1}}}}");
+    void theFirstDeploymentLooksForSuchFieldsEvenIfNoTypeChanges() throws InvalidApplication {
+        Entry row = rowWith("int", "5");
+        state.put(row.key(), row.value());
+        Placement running = bank("int id");
+        Placement next = new Placement(new Release("bank", "another", 1), running.program(), 1);
 
-        assertThat(obstacles(row, "int id, long credit"))
+        assertThat(Reread.isNeeded(state, running, next, List.of())).isTrue();
+        assertThat(new Reread(state, running, next, List.of(), Limits.DEFAULTS).lackedFields())
                 .singleElement()
                 .asString()
-                .contains("too deep to tell");
-        assertThat(obstacles(row, "int id, " + type + " credit")).isEmpty();
-        assertThat(obstacles(row, "int id")).isEmpty();
+                .contains("bank.all: a row in bank holds Account.0x");
+
+        Erasures.of(state, "bank").store(state, "bank");
+        assertThat(Reread.isNeeded(state, running, next, List.of())).isFalse();
     }
 
     @Test
@@ -227,7 +222,7 @@ class UnrecordedTypesTest {
                         0,
                         new Channel.Origin(0, 0, 0));
 
-        var reread = new Reread(state, bare, placementOf(jarOf("int id", "Double")), Limits.DEFAULTS);
+        var reread = new Reread(state, bare, placementOf(jarOf("int id", "Double")), List.of(), Limits.DEFAULTS);
 
         assertThat(reread.advance()).isTrue();
         assertThat(reread.verdict().obstacles()).singleElement().asString().contains("no record says which type");
@@ -267,13 +262,13 @@ class UnrecordedTypesTest {
 
     private List<String> obstacles(Entry row, String fields) throws InvalidApplication {
         Placement next = bank(fields);
-        var check = new StoredDataCheck(state, bank("int id"), next, Limits.DEFAULTS);
+        var check = new StoredDataCheck(state, bank("int id"), next, List.of(), Limits.DEFAULTS);
         check.tryRow(shardOf(next), shardOf(next).service().tables().getFirst(), row);
         return check.obstacles();
     }
 
     private List<String> obstacles(Placement next, Letter letter) {
-        var check = new StoredDataCheck(state, null, next, Limits.DEFAULTS);
+        var check = new StoredDataCheck(state, null, next, List.of(), Limits.DEFAULTS);
         check.tryKept(new Channel("bank", "bank"), letter);
         return check.obstacles();
     }

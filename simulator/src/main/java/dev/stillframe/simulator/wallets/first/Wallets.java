@@ -6,11 +6,10 @@ import dev.stillframe.api.Service;
 import dev.stillframe.api.ShardKey;
 import dev.stillframe.api.Table;
 import dev.stillframe.api.Update;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Rewrites, moves and forwards the records of the second version, whose amounts it does not know. */
+/** Lacks the second version's amounts, and would lose any that it met as it rewrites, moves and forwards their records. */
 @Application(name = "wallets", services = Wallets.class)
 @Service(name = "wallet", shards = 2)
 public final class Wallets {
@@ -37,25 +36,12 @@ public final class Wallets {
 
     private Wallets() {}
 
-    /** Makes each record that has a place anew, and moves the others as they are. */
+    /** Makes some of a wallet's records anew, and moves it to the other table. */
     @Exposed
     public static void login(Update cx, @ShardKey int id) {
-        rewrite(cx, id, false);
-    }
-
-    /** Also changes a list's item, which cannot be told from a new one. So it is refused if the item has an amount. */
-    @Exposed
-    public static void swipe(Update cx, @ShardKey int id) {
-        rewrite(cx, id, true);
-    }
-
-    private static void rewrite(Update cx, int id, boolean swiping) {
         Table<Integer, Wallet> table = cx.get(ODD, id).isPresent() ? ODD : EVEN;
         cx.get(table, id).ifPresent(old -> {
-            List<Card> cards = new ArrayList<>(old.cards().reversed());
-            if (swiping) {
-                cards.set(1, used(cards.get(1)));
-            }
+            List<Card> cards = old.cards().reversed();
             cx.put(table, id, new Wallet(old.logins() + 1, used(old.main()), cards, Map.of("spare", new Card(9, 0))));
             cx.put(
                     table.name().equals("odd") ? EVEN : ODD,

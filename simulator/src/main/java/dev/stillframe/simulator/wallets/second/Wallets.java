@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Adds an amount to every record, a constant, and a table. Amounts only rise, so a lost one shows. */
+/** Adds an amount to every record, a constant, and a table. Each amount is higher than all before, so one that is lost or comes back shows. */
 @Application(name = "wallets", services = Wallets.class)
 @Service(name = "wallet", shards = 2)
 public final class Wallets {
@@ -40,8 +40,13 @@ public final class Wallets {
         }
     }
 
-    /** @param least the lowest amount anywhere in a wallet */
-    record Audit(int least, List<Integer> emptiedGifts) {}
+    /**
+     * What a wallet and its shard's gifts hold.
+     *
+     * @param least the lowest amount anywhere in the wallet
+     * @param amounts all that are in either
+     */
+    record Audit(int least, List<Integer> emptiedGifts, List<Integer> amounts) {}
 
     static final Table<Integer, Wallet> EVEN =
             Table.of("even", Integer.class, Wallet.class).shardedByKey();
@@ -73,11 +78,21 @@ public final class Wallets {
     @Exposed
     public static Audit audit(Read cx, @ShardKey int id) {
         var _ = cx.get(NOTES, id);
-        List<Integer> emptied = cx.scan(GIFTS, null, null, 10_000).stream()
-                .filter(row -> row.value().amount() != row.key())
-                .map(Row::key)
+        List<Row<Integer, Gift>> gifts = cx.scan(GIFTS, null, null, 10_000);
+        List<Wallet> wallets = Stream.of(EVEN, ODD)
+                .flatMap(table -> cx.get(table, id).stream())
                 .toList();
-        return new Audit(least(Stream.of(EVEN, ODD).flatMap(table -> cx.get(table, id).stream())), emptied);
+        return new Audit(
+                least(wallets.stream()),
+                gifts.stream()
+                        .filter(row -> row.value().amount() != row.key())
+                        .map(Row::key)
+                        .toList(),
+                Stream.concat(
+                                amounts(wallets.stream()),
+                                gifts.stream().map(row -> row.value().amount()))
+                        .distinct()
+                        .toList());
     }
 
     @Exposed
@@ -95,14 +110,13 @@ public final class Wallets {
     }
 
     private static int least(Stream<Wallet> wallets) {
+        return amounts(wallets).min(Integer::compare).orElse(0);
+    }
+
+    private static Stream<Integer> amounts(Stream<Wallet> wallets) {
         return wallets.flatMap(wallet -> Stream.concat(
-                        Stream.of(wallet.amount()),
-                        Stream.of(
-                                        List.of(wallet.main()),
-                                        wallet.cards(),
-                                        wallet.named().values())
-                                .flatMap(cards -> cards.stream().map(Card::amount))))
-                .min(Integer::compare)
-                .orElse(0);
+                Stream.of(wallet.amount()),
+                Stream.of(List.of(wallet.main()), wallet.cards(), wallet.named().values())
+                        .flatMap(cards -> cards.stream().map(Card::amount))));
     }
 }

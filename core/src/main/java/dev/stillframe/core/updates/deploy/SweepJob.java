@@ -1,0 +1,119 @@
+package dev.stillframe.core.updates.deploy;
+
+import dev.stillframe.core.across.message.FailedMessage;
+import dev.stillframe.core.across.message.FailedMessages;
+import dev.stillframe.core.across.message.Letter;
+import dev.stillframe.core.across.message.Timer;
+import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.app.StoredType;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Erasures;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.catalog.Sweep;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.mail.ErasedLetters;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Carries on a group's {@link Sweep}, a page in each block, so updates go on. It changes no value as the running code sees it.
+ * Queued messages are left alone, since their receivers may hold copies, and drop the fields as they handle them.
+ */
+public final class SweepJob implements Job {
+    private static final int ROWS_PER_BLOCK = 1000;
+    private static final int BYTES_PER_BLOCK = 256 << 10;
+
+    private final int group;
+
+    public SweepJob(int group) {
+        this.group = group;
+    }
+
+    public static Stream<String> warnings(Rows state) {
+        return Sweep.isUnderWay(state)
+                ? Stream.of("is erasing fields from its rows; moves and reshardings wait until that is done")
+                : Stream.empty();
+    }
+
+    @Override
+    public boolean attempt(BlockBuilder cut) {
+        WritableRows state = cut.writes();
+        byte[] next = Sweep.nextKey(state);
+        if (next == null) {
+            return true;
+        }
+        cut.want();
+        for (Map.Entry<byte[], Consumer<Entry>> part :
+                parts(state, cut.run().catalog()).entrySet()) {
+            byte[] from = Arrays.compareUnsigned(next, part.getKey()) > 0 ? next : part.getKey();
+            List<Entry> page =
+                    new Range(from, StateKeys.after(part.getKey()), ROWS_PER_BLOCK, false).scan(state, BYTES_PER_BLOCK);
+            page.forEach(part.getValue());
+            if (!page.isEmpty()) {
+                Sweep.advance(state, Range.of(page.getLast().key()).to());
+                return false;
+            }
+        }
+        Sweep.end(state);
+        return true;
+    }
+
+    /** What to do with each row under a prefix, in the order of the keys. */
+    private NavigableMap<byte[], Consumer<Entry>> parts(WritableRows state, Catalog catalog) {
+        NavigableMap<byte[], Consumer<Entry>> parts = new TreeMap<>(Arrays::compareUnsigned);
+        var letters = new ErasedLetters(state, catalog);
+        parts.put(
+                StateKeys.Space.FAILED.key().toBytes(), row -> strip(FailedMessage.read(row.value()), letters, state));
+        parts.put(StateKeys.Space.TIMERS.key().toBytes(), row -> strip(Timer.read(row), letters, state));
+        for (Placement running : catalog.placements()) {
+            Erasures erasures = Erasures.of(state, running.release().application());
+            for (Shard shard :
+                    running.shards().filter(each -> each.group() == group).toList()) {
+                for (TableType table : shard.service().tables()) {
+                    StoredType type = StoredType.of(table);
+                    if (erasures.concern(type)) {
+                        parts.put(new Encoder().i64(shard.prefixOf(table)).toBytes(), row -> {
+                            byte[] stripped = erasures.strip(type, row.value());
+                            if (stripped.length < row.value().length) {
+                                state.put(row.key(), stripped);
+                            }
+                        });
+                    }
+                }
+            }
+        }
+        return parts;
+    }
+
+    /** A shard that is paused has left for another group, and what is here is being cleared away. */
+    private static void strip(Timer timer, ErasedLetters letters, WritableRows state) {
+        Letter stripped = letters.strip(timer.channel().to(), timer.letter());
+        if (stripped.bytes() < timer.letter().bytes()
+                && !Move.isPaused(state, timer.channel().from())) {
+            timer.with(stripped).store(state);
+        }
+    }
+
+    private static void strip(FailedMessage failed, ErasedLetters letters, WritableRows state) {
+        String shard = failed.message().channel().to();
+        Letter stripped = letters.strip(shard, failed.message().letter());
+        if (stripped.bytes() < failed.message().letter().bytes() && !Move.isPaused(state, shard)) {
+            FailedMessages.remove(state, failed);
+            FailedMessages.keep(state, failed.with(stripped), Long.MAX_VALUE);
+        }
+    }
+}

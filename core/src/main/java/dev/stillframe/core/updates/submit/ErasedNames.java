@@ -1,0 +1,48 @@
+package dev.stillframe.core.updates.submit;
+
+import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.StoredType;
+import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.FormerFields;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Judges the names that a deployment is told to erase. It goes by types and not by data, so that one command does on every
+ * cluster that has run the same jars, and can be repeated.
+ */
+final class ErasedNames {
+    private static final int MOST = 100;
+    private static final int MOST_SHOWN_CHARS = 200;
+
+    private ErasedNames() {}
+
+    /** What the jar alone shows to be wrong. Empty if nothing is. */
+    static String problemsWith(List<String> names, Program program) {
+        if (names.size() > MOST) {
+            return "one deployment can erase " + MOST + " fields at most";
+        }
+        List<Codec> stored = StoredType.allOf(program).map(StoredType::codec).toList();
+        return names.stream()
+                .flatMap(name -> Stream.ofNullable(FormerFields.whyNotErasable(name, stored))
+                        .map(reason -> cannotErase(name, reason)))
+                .collect(Collectors.joining("\n"));
+    }
+
+    /** A refusal for each name that is not among those that some group has on record. */
+    static List<Failure> neverHad(List<String> names, List<String> known) {
+        return names.stream()
+                .filter(name -> !known.contains(name))
+                .map(name -> new Failure(
+                        Code.BAD_REQUEST,
+                        cannotErase(name, "no version that this cluster has run had that field; check the name")))
+                .toList();
+    }
+
+    private static String cannotErase(String name, String reason) {
+        return "cannot erase " + name.substring(0, Math.min(name.length(), MOST_SHOWN_CHARS)) + ": " + reason;
+    }
+}
