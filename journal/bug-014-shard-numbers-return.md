@@ -30,3 +30,8 @@ with `CONTROL=1` totals 1000.
 
 A resharded service can use no shard numbers, unless it is resharded back. Deployments of its application parse the jar once more
 in each round.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A service whose shards' numbers may be used now says that it can be resharded, which `ReshardableTest` and this bug's script test.

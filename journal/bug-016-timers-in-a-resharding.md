@@ -41,3 +41,8 @@ no control. `split-parts-old-timers` passes by the refusal, also with `CONTROL=1
 
 A service that cancels timers is split only once its ownerless ones have run. [Bug 211](bug-211-declared-split-parts-timers.md) adds those
 that only another version would cancel. Nearly every service is split only once its timers from before the upgrade have run or been cancelled.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+`ApiCalls` says for a whole jar whether it uses timers' ids, and `LooseTimersTest` and `per-shard-ids-part-timers` test that.

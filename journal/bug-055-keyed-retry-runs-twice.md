@@ -38,3 +38,8 @@ pass.
 
 A cluster with a shorter setting needs more room for keys. Normalizing a shard key takes a method with a new name. The core
 depends on one more jar of ASM, `asm-analysis`.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A constructor must now keep a client's shard key, which `KeptKeysTest`, `ReroutedRetriesTest`, `constructor-alters-shard-key` and `computed-shard-key-outlives-upgrade` test.

@@ -29,3 +29,8 @@ the read are still refused.
 ## Cost
 
 A rollback that would be refused first reads both jars' code once more.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+The exception for reads that only their own service calls is gone, so such a rollback is refused with its reasons.

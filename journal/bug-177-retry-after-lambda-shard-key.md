@@ -28,3 +28,8 @@ The flow is trusted only for a straight line of operations on strings and number
 ## Cost
 
 A constructor that makes its shard key in such a way cannot change its checks either. Its record may still gain fields.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A constructor must now keep a client's shard key, which `KeptKeysTest`, `ReroutedRetriesTest`, `constructor-alters-shard-key` and `computed-shard-key-outlives-upgrade` test.

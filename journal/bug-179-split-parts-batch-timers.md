@@ -28,3 +28,8 @@ That inference is taken out of resharding. Every table must be declared.
 
 Such programs must declare their tables before a `reshard`. The timers that they set before that are
 [bug 211](bug-211-declared-split-parts-timers.md).
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+`ApiCalls` says for a whole jar whether it uses timers' ids, and `LooseTimersTest` and `per-shard-ids-part-timers` test that.

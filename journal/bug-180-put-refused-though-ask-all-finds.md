@@ -27,3 +27,8 @@ The check of bug 6 took a method with a shard key to run only in that key's shar
 ## Cost
 
 Fewer undeclared tables are checked.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+Every table of a sharded service is now declared, which `WrongShardTest`, `RowOwnerTest` and `held-table-misplaces-rows` test.

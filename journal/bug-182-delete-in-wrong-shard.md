@@ -26,3 +26,8 @@ shard key is left alone, since a right program may send the same `delete` to eve
 ## Cost
 
 One hash for each `delete` from such a table. The check begins at `stillframe upgrade`.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+Every table of a sharded service is now declared, which `WrongShardTest`, `RowOwnerTest` and `held-table-misplaces-rows` test.

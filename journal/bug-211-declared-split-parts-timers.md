@@ -31,3 +31,8 @@ both seen to fail without the fix. `butNotIfItsIdWasDropped` shows what is still
 
 One more byte in a timer that has a shard key. Such a service is split only once those timers have run or been set again. Every split
 reads all the service's timers.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+`ApiCalls` says for a whole jar whether it uses timers' ids, and `LooseTimersTest` and `per-shard-ids-part-timers` test that.

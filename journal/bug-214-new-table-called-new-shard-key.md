@@ -26,3 +26,8 @@ The fix of bug 177 digested the whole static initializer of each class whose fie
 ## Cost
 
 None. A new constant whose value has a condition in it, or a `static` block, is still refused there.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A constructor must now keep a client's shard key, which `KeptKeysTest`, `ReroutedRetriesTest`, `constructor-alters-shard-key` and `computed-shard-key-outlives-upgrade` test.

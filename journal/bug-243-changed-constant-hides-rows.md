@@ -26,3 +26,8 @@ Five cases of `AlteredShardKeysTest.theChangeIsSeenWhereverItLies`, seen to fail
 ## Cost
 
 None.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A constructor must now keep a client's shard key, which `KeptKeysTest`, `ReroutedRetriesTest`, `constructor-alters-shard-key` and `computed-shard-key-outlives-upgrade` test.

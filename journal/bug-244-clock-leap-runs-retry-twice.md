@@ -27,3 +27,8 @@ of that change is now refused (bugs 243 and 256). `new-group-runs-retry-twice` f
 ## Cost
 
 A longer row of rival releases.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A constructor must now keep a client's shard key, which `KeptKeysTest`, `ReroutedRetriesTest`, `constructor-alters-shard-key` and `computed-shard-key-outlives-upgrade` test.

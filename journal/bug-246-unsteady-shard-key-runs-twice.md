@@ -26,3 +26,8 @@ A client's update whose shard key changes when its argument is rebuilt is refuse
 
 An argument whose constructor computes its shard key is decoded once more. Programs with such a constructor must mend it. Their reads and
 updates already saw different keys.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A constructor must now keep a client's shard key, which `KeptKeysTest`, `ReroutedRetriesTest`, `constructor-alters-shard-key` and `computed-shard-key-outlives-upgrade` test.

@@ -38,3 +38,8 @@ Reads are compared like updates.
 
 More versions need a method with a new name: those that change a read's shard key, an enum that such a constructor looks into, or a record
 that it may print, hash or compare.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A constructor must now keep a client's shard key, which `KeptKeysTest`, `ReroutedRetriesTest`, `constructor-alters-shard-key` and `computed-shard-key-outlives-upgrade` test.

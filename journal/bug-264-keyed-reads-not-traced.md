@@ -30,3 +30,8 @@ The first six cases of `ScannedRowsTest.aRowThatNoScanCouldFindIsRefused`, seen 
 
 Such a range could also find the next owner's rows with negative numbers. A program that puts those in this owner's shard on purpose must declare
 the table `perShard()`.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+Every table of a sharded service is now declared, which `WrongShardTest`, `RowOwnerTest` and `held-table-misplaces-rows` test.

@@ -26,3 +26,8 @@ It is safe only if every table has a shard key.
 ## Cost
 
 A service that keeps timers' ids and has a `perShard()` table, even an empty one, is split only when no timer of that version waits.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+`ApiCalls` says for a whole jar whether it uses timers' ids, and `LooseTimersTest` and `per-shard-ids-part-timers` test that.

@@ -26,3 +26,8 @@ service's class which the same method can load.
 ## Cost
 
 Such services can only be moved.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A service whose shards' numbers may be used now says that it can be resharded, which `ReshardableTest` and this bug's script test.

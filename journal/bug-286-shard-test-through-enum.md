@@ -25,3 +25,8 @@ Those of every static initializer count too.
 ## Cost
 
 A shared helper that tests ownership is refused if any constant holds a service's class.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A service whose shards' numbers may be used now says that it can be resharded, which `ReshardableTest` and this bug's script test.

@@ -25,3 +25,8 @@ A case of `AlteredShardKeysTest.norMayAnythingThatItIsMadeOfChange`, seen to fai
 ## Cost
 
 None beyond that of bug 256.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A constructor must now keep a client's shard key, which `KeptKeysTest`, `ReroutedRetriesTest`, `constructor-alters-shard-key` and `computed-shard-key-outlives-upgrade` test.

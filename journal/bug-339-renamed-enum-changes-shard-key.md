@@ -25,3 +25,8 @@ Two versions that each lack some of the other's constants must have the same enu
 ## Cost
 
 Such an enum cannot be renamed while it lacks a constant that a rollback took.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A constructor must now keep a client's shard key, which `KeptKeysTest`, `ReroutedRetriesTest`, `constructor-alters-shard-key` and `computed-shard-key-outlives-upgrade` test.

@@ -26,3 +26,8 @@ The listing has the type of each component that it loads, with its type argument
 
 Such a constructor's other components cannot change their types either, if it reads them. The digests have changed, so a method with such a key that an
 earlier build of 0.3.0 removed returns only under another name, or with its tables declared.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A constructor must now keep a client's shard key, which `KeptKeysTest`, `ReroutedRetriesTest`, `constructor-alters-shard-key` and `computed-shard-key-outlives-upgrade` test.

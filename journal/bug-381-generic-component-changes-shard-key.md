@@ -25,3 +25,8 @@ The recipe of such a key has the method's argument type.
 ## Cost
 
 None of such a record's type arguments can change its kind, or its class if that is the JDK's.
+
+## Now
+
+[Declarations](declared-tables.md) have replaced the analysis of bytecode, with the tests and scripts that served only it.
+A constructor must now keep a client's shard key, which `KeptKeysTest`, `ReroutedRetriesTest`, `constructor-alters-shard-key` and `computed-shard-key-outlives-upgrade` test.

@@ -31,12 +31,12 @@ final class ShardBugs {
                     "aCallThatHasMovedIsJudgedAsItWasMade"),
             new ScriptedBug(
                     new PlantedBug(
-                            "A call by key repeats one of askAll",
+                            "A call by key repeats one to a named shard",
                             "reads/chain/Repeats.java",
                             "&& known.byNumber == call.byNumber",
                             ""),
                     "WrongShardTest",
-                    "anAnswerToAskAllIsNotReusedForACallByKey"),
+                    "theAnswerOfANamedShardIsNotReusedForACallByKey"),
             new ScriptedBug(
                     new PlantedBug(
                             "A stored jar writes its undeclared table",

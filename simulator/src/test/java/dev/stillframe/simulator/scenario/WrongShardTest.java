@@ -23,7 +23,7 @@ class WrongShardTest {
                 @Exposed public static int record(Update cx, Look look) { cx.put(SEEN, 0, 1); return careful(cx, look); }
                 @Exposed public static int everywhere(Read cx, Look look) { return cx.askAll(Bills::look, look).get().stream().mapToInt(n -> n).sum(); }
                 @Exposed public static int recordEverywhere(Update cx, Look look) { return cx.askAll(Bills::look, look).get().stream().mapToInt(n -> n).sum(); }
-                @Exposed public static int twice(Read cx, Look look) { cx.askAll(Bills::look, look).get(); return careful(cx, look); }
+                @Exposed public static int twice(Read cx, Look look) { cx.askShard(cx.shardOf(Bills.class, look.via()), Bills::look, look).get(); return careful(cx, look); }
                 static int careful(Context cx, Look look) { try { return cx.call(Bills::look, look); } catch (Throwable e) { return -1; } }
             }
             @Service(name = "bills", shards = 2) class Bills {
@@ -158,8 +158,13 @@ class WrongShardTest {
     }
 
     @Test
-    void anAnswerToAskAllIsNotReusedForACallByKey() {
-        assertThat(reads("front.twice", "get")).isEqualTo(reads("front.call", "get"));
+    void theAnswerOfANamedShardIsNotReusedForACallByKey() {
+        List<String> outcomes = reads("front.call", "get");
+
+        // A lane reuses no call while it is still learning what the method reads.
+        for (int round = 0; round < 40; round++) {
+            assertThat(reads("front.twice", "get")).isEqualTo(outcomes);
+        }
     }
 
     @Test
