@@ -15,6 +15,14 @@ final class GroupBugs {
                     "aGroupOfOneThatHearsNoOtherDoesNotRunAheadWithItsMonotonicClock"),
             new ScriptedBug(
                     new PlantedBug(
+                            "A follower reproduces far ahead of its log",
+                            "updates/reproduce/Reproducer.java",
+                            "!hasRoomFor(next)",
+                            "false"),
+                    "ReproducerMemoryTest",
+                    "aFollowerRunsOnlyALittleAheadOfItsLogAndCountsThat"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "The log counts for nothing once a checkpoint has begun",
                             "replica/Applier.java",
                             "Math.max(loggedBytes, raft.logBytes())",

@@ -63,6 +63,8 @@ public final class Memory {
         JOBS,
         /** A leader's blocks that are not in its log yet, and the replies that it holds. */
         OUTGOING,
+        /** The states that a follower has computed ahead of its log. */
+        REPRODUCED,
         PROOFS,
         /** The answer to another node's long scan. */
         ROWS_SERVED,

@@ -173,9 +173,9 @@ public final class Raft {
         return entries.lastIndex();
     }
 
-    /** The size of the entries that it holds in memory. */
+    /** What the entries that it holds in memory take of the heap. */
     public long logBytes() {
-        return entries.bytesBetween(entries.startIndex(), entries.lastIndex());
+        return entries.heapBytes();
     }
 
     public long commitIndex() {

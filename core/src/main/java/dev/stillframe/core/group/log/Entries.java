@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.log;
 
+import dev.stillframe.core.base.wire.HeapBytes;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -15,6 +16,7 @@ public final class Entries {
 
     private long startIndex;
     private int count;
+    private long heapBytes;
     private long[] terms = new long[SPARE_SLOTS];
     private long[] runningBytes = new long[SPARE_SLOTS];
     private byte[][] payloads = new byte[SPARE_SLOTS][];
@@ -48,6 +50,11 @@ public final class Entries {
     /** The size of the entries after {@code after}, up to and including {@code through}. */
     public long bytesBetween(long after, long through) {
         return runningBytes[slot(through)] - runningBytes[slot(after)];
+    }
+
+    /** What they all take of the heap. A full block is a little over 1 MiB, and takes 2. */
+    public long heapBytes() {
+        return heapBytes;
     }
 
     /** The last index up to {@code index} whose term is at most {@code term}, or else one before the start. */
@@ -88,17 +95,20 @@ public final class Entries {
         count++;
         terms[count] = term;
         payloads[count] = payload;
+        heapBytes += heapBytesOf(count, count);
         runningBytes[count] = runningBytes[count - 1] + payload.length + OVERHEAD_BYTES;
     }
 
     void dropAfter(long index) {
         int kept = slot(index);
+        heapBytes -= heapBytesOf(kept + 1, count);
         Arrays.fill(payloads, kept + 1, count + 1, null);
         count = kept;
     }
 
     void dropThrough(long index) {
         int dropped = slot(index);
+        heapBytes -= heapBytesOf(1, dropped);
         startIndex = index;
         count -= dropped;
         reallocate(dropped, count + SPARE_SLOTS);
@@ -109,6 +119,14 @@ public final class Entries {
         dropThrough(lastIndex());
         startIndex = index;
         terms[0] = term;
+    }
+
+    private long heapBytesOf(int firstSlot, int lastSlot) {
+        long bytes = 0;
+        for (int slot = firstSlot; slot <= lastSlot; slot++) {
+            bytes += HeapBytes.of(payloads[slot].length) + OVERHEAD_BYTES;
+        }
+        return bytes;
     }
 
     private void reallocate(int from, int capacity) {

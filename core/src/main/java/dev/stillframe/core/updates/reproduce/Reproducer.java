@@ -1,5 +1,7 @@
 package dev.stillframe.core.updates.reproduce;
 
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -9,7 +11,6 @@ import dev.stillframe.core.group.work.Guard;
 import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
-import dev.stillframe.core.updates.block.BlockRun;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,8 +45,8 @@ public final class Reproducer {
             this.waiting = proposal;
         }
 
-        BlockRun.@Nullable Finished outcome() {
-            return ended == null ? null : ended.outcome();
+        Rerun.@Nullable Computed computed() {
+            return ended == null ? null : ended.computed();
         }
     }
 
@@ -92,6 +93,20 @@ public final class Reproducer {
         return bytes;
     }
 
+    /** What the states that it has computed hold beside the ledger's. */
+    private long computedBytes() {
+        long bytes = 0;
+        for (Case each : cases) {
+            Rerun.Computed computed = each.computed();
+            bytes += computed == null ? 0 : computed.heldBytes();
+        }
+        return bytes;
+    }
+
+    private void countMemory() {
+        node.memory().holds(Memory.Holder.REPRODUCED, computedBytes());
+    }
+
     public boolean isOutvoted() {
         return outvoted;
     }
@@ -105,14 +120,13 @@ public final class Reproducer {
     /** Each holds a whole state, which must not stay beside a peer's that is being copied. */
     public void dropOutcomes() {
         cases.removeIf(each -> each.ended != null);
+        countMemory();
     }
 
     /** Call it after the ledger has caught up with the log. */
     public void turn() {
-        if (cases.isEmpty()) {
-            return;
-        }
         cases.removeIf(this::isOver);
+        countMemory();
         // What the leader waits for comes before what another replica has settled already.
         for (int i = 0; i < cases.size() && !running; i++) {
             startIfReady(cases.get(i), cases.get(i).height > ledger.tip().height());
@@ -134,7 +148,7 @@ public final class Reproducer {
         if (each.ended == null) {
             return each.height == ledger.oldest().height();
         }
-        BlockRun.Finished own = each.outcome();
+        Rerun.Computed own = each.computed();
         if (own != null) {
             logged.take(own.outcome());
         }
@@ -144,7 +158,7 @@ public final class Reproducer {
 
     private void startIfReady(Case next, boolean wanted) {
         Proposal proposal = next.waiting;
-        AppliedBlock previous = proposal == null || !wanted ? null : blockBefore(proposal);
+        AppliedBlock previous = proposal == null || !wanted || !hasRoomFor(next) ? null : blockBefore(proposal);
         if (proposal == null || previous == null) {
             return;
         }
@@ -183,11 +197,20 @@ public final class Reproducer {
         });
     }
 
+    /**
+     * Proposals are small, so a follower whose log lags could run far ahead of it. The block after the log's last always runs, and
+     * the log brings every block before the one that the leader waits for, so waiting here holds up nothing for good.
+     */
+    private boolean hasRoomFor(Case next) {
+        return next.height <= ledger.tip().height() + 1
+                || computedBytes() < node.settings().heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT) / 4;
+    }
+
     private @Nullable AppliedBlock blockBefore(Proposal proposal) {
         Case own = find(proposal.previous());
-        BlockRun.Finished computed = own == null ? null : own.outcome();
+        Rerun.Computed computed = own == null ? null : own.computed();
         if (computed != null) {
-            return computed.applied();
+            return computed.block();
         }
         AppliedBlock logged = ledger.atHeight(proposal.height() - 1);
         return logged != null && Arrays.equals(logged.digest(), proposal.previous()) ? logged : null;

@@ -16,8 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a proposal's commands, on the service worker. */
 final class Rerun {
-    /** {@code outcome} is null unless the finding is that it is the same. */
-    record Ended(Finding finding, BlockRun.@Nullable Finished outcome) {}
+    /** {@code computed} is null unless the finding is that it is the same. */
+    record Ended(Finding finding, @Nullable Computed computed) {}
+
+    /**
+     * A block's state, on which the next can run. It is without the block's changes, which the log will bring.
+     *
+     * @param heldBytes what it does not share with the state before
+     */
+    record Computed(AppliedBlock.Outcome outcome, AppliedBlock block, long heldBytes) {}
 
     private final Proposal proposal;
     private final Settings settings;
@@ -53,7 +60,7 @@ final class Rerun {
         BlockRun.Finished finished = run.finish();
         byte[] digest = finished.applied().digest();
         return Arrays.equals(digest, proposal.digest())
-                ? new Ended(finding(Finding.Kind.SAME, 0), finished)
+                ? new Ended(finding(Finding.Kind.SAME, 0), computed(finished))
                 : new Ended(finding(Finding.Kind.DIFFERENT, new Decoder(digest).i64()), null);
     }
 
@@ -68,6 +75,15 @@ final class Rerun {
         } catch (Refusal e) {
             throw new IllegalStateException("running again refuses nothing", e);
         }
+    }
+
+    private Computed computed(BlockRun.Finished finished) {
+        AppliedBlock.Outcome outcome = finished.outcome();
+        long grownBytes = outcome.state().bytes() - previous.knownState().bytes();
+        return new Computed(
+                outcome,
+                AppliedBlock.base(finished.applied().header(), outcome.state()),
+                outcome.copiedBytes() + grownBytes);
     }
 
     private Finding finding(Finding.Kind kind, long own) {
