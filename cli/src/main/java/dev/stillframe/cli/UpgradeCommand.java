@@ -1,6 +1,9 @@
 package dev.stillframe.cli;
 
+import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.Upgrade;
+import dev.stillframe.cluster.UpgradeCheck;
 import dev.stillframe.core.base.cluster.Version;
 import java.util.HashSet;
 import java.util.Set;
@@ -27,8 +30,35 @@ final class UpgradeCommand implements Runnable {
             description = "For data of 0.1.0: confirms that these shards have no rows.")
     Set<String> empty = new HashSet<>();
 
+    @Option(
+            names = "--check",
+            description =
+                    "Change nothing, and list what must be done first. For a cluster that still runs the earlier release.")
+    boolean check;
+
     @Override
     public void run() {
+        if (check) {
+            check();
+        } else {
+            upgrade();
+        }
+    }
+
+    private void check() {
+        ClusterFolder folder = cluster.open();
+        UpgradeCheck.Report report = Progress.during("reading each group's state", () -> UpgradeCheck.of(folder));
+        report.findings().forEach(finding -> System.out.println("To do: " + finding));
+        report.notes().forEach(note -> System.out.println("Note: " + note));
+        if (!report.findings().isEmpty()) {
+            throw new ClusterException("the cluster is not ready for " + Version.release() + ". Do the above with the"
+                    + " command of the release that it runs, and check again");
+        }
+        System.out.println("Nothing stands in the way. Take a backup, stop every node, start them all on "
+                + Version.release() + ", and run `stillframe upgrade`.");
+    }
+
+    private void upgrade() {
         System.out.println(
                 Upgrade.run(cluster.open(), empty, wait.watch())
                         ? "The cluster is now at version " + Version.CURRENT + ", and every node is ready."

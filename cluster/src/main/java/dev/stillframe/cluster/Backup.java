@@ -152,7 +152,7 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         }
     }
 
-    private AppliedBlock read(int group) {
+    AppliedBlock read(int group) {
         Path file = fileOf(path, group);
         try (var in = new DataFile(file.toString(), FileChannel.open(file))) {
             AppliedBlock block = AppliedBlock.of(CheckpointFile.read(in));

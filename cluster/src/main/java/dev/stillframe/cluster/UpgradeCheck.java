@@ -1,0 +1,133 @@
+package dev.stillframe.cluster;
+
+import dev.stillframe.core.app.InvalidApplication;
+import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.state.Rows;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Finds what must be done to a running cluster of an earlier release before its {@link Upgrade}. It changes nothing. It reads a
+ * copy of each group's state as a backup does, and judges that by this release's rules. Each remedy works on 0.3.0.
+ */
+public final class UpgradeCheck {
+    private final ClusterFolder folder;
+    private final Set<String> findings = new LinkedHashSet<>();
+    private final Set<String> notes = new LinkedHashSet<>();
+
+    /**
+     * Each line says what is wrong, and what to do.
+     *
+     * @param notes what only the operator can judge
+     */
+    public record Report(List<String> findings, List<String> notes) {}
+
+    private UpgradeCheck(ClusterFolder folder) {
+        this.folder = folder;
+    }
+
+    public static Report of(ClusterFolder folder) {
+        var check = new UpgradeCheck(folder);
+        try (var admin = new AdminClient(folder)) {
+            List<NodeStatus> nodes = admin.requireCurrent(admin.status());
+            if (nodes.stream().noneMatch(node -> Upgrade.runsEarlierVersion(node) && node.isReady())) {
+                throw new ClusterException("no node of an earlier release is ready, and the check is for a cluster that"
+                        + " still runs one. `stillframe status` shows each node's release");
+            }
+            nodes.forEach(check::checkNode);
+            check.checkCommands(nodes);
+            check.checkStates(admin);
+        }
+        return new Report(List.copyOf(check.findings), List.copyOf(check.notes));
+    }
+
+    private void checkNode(NodeStatus node) {
+        Member member = node.member();
+        int group = folder.config().topology().groupOf(member.node());
+        if (!node.isReady()) {
+            findings.add(member.id() + (node.isDown() ? " is down" : " is not ready") + ", and an upgrade needs every"
+                    + " node. Start it, and wait until it is ready. If its machine is lost, run `stillframe "
+                    + (group == Topology.NO_GROUP
+                            ? "reader remove " + member.id()
+                            : "replace " + member.id() + " --host HOST")
+                    + "`.");
+        } else if (folder.config().tls() && node.certifiedGeneration() < member.generation()) {
+            findings.add(member.id() + " took another machine's place, and its certificate may not say so. Run this"
+                    + " release's `stillframe rotate certificates --renamed`, and copy its folder to its host.");
+        }
+        if (node.hasMovingShards()) {
+            findings.add("A shard of " + Topology.groupName(group) + " is moving. Wait until `stillframe status` no"
+                    + " longer says so.");
+        }
+    }
+
+    private void checkCommands(List<NodeStatus> nodes) {
+        String unfinished = folder.config().changes().unfinished();
+        if (!unfinished.isEmpty()) {
+            findings.add(Changes.adviceToRepeat(unfinished));
+        }
+        findings.addAll(HalfReshardings.of(folder, nodes));
+        findings.addAll(UnfinishedRotations.of(folder, nodes));
+    }
+
+    private void checkStates(AdminClient admin) {
+        Path copy;
+        try {
+            copy = Files.createTempDirectory("stillframe-check");
+        } catch (IOException e) {
+            throw ClusterException.of("cannot make a temporary folder", e);
+        }
+        try {
+            var run = new BackupRun(folder.config(), admin, copy);
+            Backup backup = run.copy(run.requireEveryGroup());
+            for (int group : backup.topology().groupNumbers()) {
+                checkState(backup.read(group).state());
+            }
+        } catch (ClusterException e) {
+            findings.add("The data could not be checked: " + ClusterException.reason(e) + ".");
+        } finally {
+            ClusterFolder.delete(copy);
+        }
+    }
+
+    private void checkState(Rows state) {
+        Deployment deployment = Deployment.of(state.get(Deployment.key()));
+        for (Release release : deployment.releases()) {
+            try {
+                Program program =
+                        Program.loadAccepted(Objects.requireNonNull(state.get(Jars.key(release))), release.spread());
+                int groups = folder.config().topology().foundingGroups();
+                checkApplication(state, new Placement(release, program, groups).with(deployment.homes()));
+            } catch (InvalidApplication e) {
+                findings.add(Version.release() + " cannot load " + release.application() + ": " + e.getMessage()
+                        + ". Deploy a version without that.");
+            }
+        }
+    }
+
+    private void checkApplication(Rows state, Placement running) {
+        Program program = running.program();
+        if (!program.undeclaredTables().isEmpty()) {
+            findings.add("In " + running.release().application() + ", " + program.whyUndeclared() + ".");
+        }
+        program.services()
+                .forEach(service -> service.methods().stream()
+                        .filter(ServiceMethod::computesShardKey)
+                        .forEach(method -> notes.add("A constructor assigns to the shard key of " + service.name() + "."
+                                + method.name()
+                                + ". A call whose key it changes will be a bad_request, so have clients send"
+                                + " the key in its final form.")));
+    }
+}
