@@ -8,41 +8,27 @@ Found by the tester of suspected losses (a model).
 
 ## Cause
 
-That release stored no number of groups, and the struck group's shards were taken for empty ones.
+That release stored no number of groups, and the struck group's shards were taken for empty ones. If that group exchanged no message
+with the others, their bytes are those of an honest cluster with an empty shard.
+
+## What failed
+
+0.3.0 guessed. It looked at the spacing of the ports, at the senders of messages, and at how evenly the keys had spread. Each guess
+left a case, and `struck-out-group-leaves-no-trace` passed them all.
 
 ## Fix
 
-Such an edit does harm only if it places a shard here that has no rows here. If there is one, the file must vouch for itself:
-`init` puts the ports of links exactly as far from those of HTTP as there are replicas. If the ports differ, the node refuses
-until an operator creates `data/adopt`.
+The edit does harm only if it places a shard where it has no rows. Each replica reports those shards as it
+[prepares](one-restart.md), and `stillframe upgrade` goes on only when the operator names every shard of which no replica has a row. Until then nothing is
+served, and no old file is changed. The guesses are gone. A node still refuses what contradicts the file outright: rows of another
+group's shard, or the data of an unlisted replica beside its own.
 
-## Test
+## Tests
 
-`MixedFilesTest.theFirstReleasesDataIsRefusedWithAGroupStruckOutWhoseFolderLiesElsewhere`, seen to fail without the fix. It
-then starts with the right file.
-
-## Scripts
-
-`struck-out-group-adopted` passes by the refusal, and with `CONTROL=1` has every row.
+`struck-out-group-leaves-no-trace` was an expected failure. It now sees the refusal, puts the file back as that advises, confirms a
+shard that is really empty, and reads the row. `MixedFilesTest.theFirstReleasesDataIsRefusedWithAGroupStruckOutWhoseFolderLiesElsewhere` does the like on the
+recorded data, and `UpgradeTest` has a replica that is behind.
 
 ## Cost
 
-A cluster of 0.1.0 with edited ports and an empty shard needs that one step at its upgrade.
-
-## With the ports moved too
-
-That file is a true one of a smaller cluster, and `struck-out-group-with-moved-ports` read 13 of 20 rows as absent. So the data is now searched
-too (`Strays.signOfMoreGroups`), and each of these takes the operator's word:
-
-- It has sent messages to a group that the file does not list.
-- It has had messages from a shard that the file places here, and that has sent none from here.
-- All of its rows fit some larger number of groups, and a service with a shard key has so many in the shards that would stay here, and none
-  in the others, that hashing would do that less than once in a hundred times. With two shards that is seven keys.
-
-`MixedFilesTest.soItIsWithThePortsMovedToMatchSinceItsMessagesNameThatGroup` was seen to fail before, and `StraysTest` has the third rule.
-The script passes by the refusal, also with `CONTROL=1`. An honest upgrade needs the step if one key has many rows, and is nearly all of a group's data.
-
-**What is left.** If the struck group exchanged no message with this one, and held unsharded services, or a part of only a few keys, the data
-has no trace of it: 0.1.0 stores no other group's height, stamp or number. Its bytes are those of an honest cluster with an empty shard.
-Asking for the word at every empty shard was tried on real processes, and refused the honest upgrade of `upgrade-old-verifier`. The struck group's folder is not touched.
-`struck-out-group-leaves-no-trace` shows what is left, and is expected to fail.
+A cluster of 0.1.0 with an empty shard needs `--empty` once. A wrong answer hides the struck group's rows, and does not touch its folder.
