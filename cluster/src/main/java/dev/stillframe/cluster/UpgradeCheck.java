@@ -1,5 +1,7 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.updates.deploy.LackedFields;
+import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceMethod;
@@ -118,6 +120,11 @@ public final class UpgradeCheck {
     }
 
     private void checkApplication(Rows state, Placement running) {
+        var catalog = new Catalog(List.of(running), running.homes());
+        for (String lacked : LackedFields.in(state, catalog, folder.config().limits())) {
+            findings.add(lacked + ", which the running jar lacks. Deploy a version whose record has that field. To give"
+                    + " the field up, use `stillframe deploy --erase` after the upgrade.");
+        }
         Program program = running.program();
         if (!program.undeclaredTables().isEmpty()) {
             findings.add("In " + running.release().application() + ", " + program.whyUndeclared() + ".");
