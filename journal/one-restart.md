@@ -37,7 +37,15 @@ An empty disk beside an old `cluster.toml` waits too. Otherwise it would run at 
 
 ## What it costs
 
-COST
+Two groups of three under TLS, two of the followers being readers, held 1.6 million rows, or about 100 MB on each disk. All six nodes and the
+clients shared four cores of a busy machine. Clients sent keyed updates throughout, and every count and row was right afterwards. This is one run.
+
+| | Longest wait of a client | From the first stop until all nodes were ready |
+|---|--:|--:|
+| The upgrade from 0.3.0 | 28 to 33 s | 37 s |
+| A restart of all nodes, with no conversion | 18 to 19 s | 29 s |
+
+Stopping took 6 s, and one node's preparation 4.6 s. `upgrade --check` took 17 s under that load.
 
 ## Tests
 

@@ -1,17 +1,17 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.updates.deploy.LackedFields;
-import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.updates.deploy.LackedFields;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

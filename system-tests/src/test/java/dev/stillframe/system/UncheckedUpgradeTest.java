@@ -36,12 +36,14 @@ class UncheckedUpgradeTest {
     }
 
     private static void assertKeptUntilMended(TestCluster cluster) throws IOException {
+        String[] admin = {"Authorization", "Bearer " + cluster.folder().adminKey()};
         Path folder = cluster.folder().path();
         assertThat(result(cluster, "read/desk/everything", "null"))
                 .isEqualTo(RELEASED.saved("answer.json").required("result"));
         assertThat(result(cluster, "read/purses/get", "\"c\"")).hasToString("{\"coins\":11}");
-        assertThat(cluster.call(0, "update/shelf/churn", CHURN).message()).contains("shelf.rows", "perShard()");
-        assertThat(cluster.call(0, "update/purses/pay", PAY_C).message()).contains("memo");
+        assertThat(cluster.call(0, "update/shelf/churn", CHURN, admin).message())
+                .contains("shelf.rows", "perShard()");
+        assertThat(cluster.call(0, "update/purses/pay", PAY_C, admin).message()).contains("memo");
 
         Cli.run("deploy", RELEASED.resolve("archive-mended.jar"), "--cluster", folder)
                 .output();
