@@ -49,7 +49,7 @@ public record Changes(
             for (Seat seat : now.seats().subList(0, kinds.size())) {
                 seats.add(seat.as(Seat.Kind.valueOf(kinds.get(seats.size()))));
             }
-            return new Topology(epoch, now.version(), now.foundingGroups(), replicas, voting, seats);
+            return new Topology(epoch, now.foundingGroups(), replicas, voting, seats);
         } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
             throw table.wrong("seats", "as the command wrote it");
         }

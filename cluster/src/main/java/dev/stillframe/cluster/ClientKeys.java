@@ -71,7 +71,6 @@ public final class ClientKeys {
      * @param show is given the secret first. If it throws, nothing changes
      */
     public static void rotate(ClusterFolder folder, String name, Consumer<String> show) {
-        Rotation.requireVersion(folder);
         String secret = Keys.newBearerKey();
         ClusterFileText.editKeys(folder, all -> {
             List<ClientKey> keys = named(all, name);

@@ -108,7 +108,6 @@ final class RosterText {
         try {
             var topology = new Topology(
                     epoch,
-                    Version.CURRENT,
                     (int) file.number("founding_groups", 1, Topology.MOST_GROUPS),
                     shape.replicas(),
                     voting,

@@ -33,14 +33,9 @@ public final class Rotation {
     private final Path nextAuthority;
 
     public Rotation(ClusterFolder folder, Watch watch) {
-        requireVersion(folder);
         this.folder = folder;
         this.watch = watch;
         this.nextAuthority = folder.path().resolve(NEXT_AUTHORITY);
-    }
-
-    static void requireVersion(ClusterFolder folder) {
-        folder.requireUpgraded();
     }
 
     /**

@@ -1,7 +1,6 @@
 package dev.stillframe.verifier;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Skew;
@@ -41,7 +40,7 @@ record ProvenGroup(long height, Rows rows, boolean maySkew) {
         if (!Arrays.equals(rows.rootHash(), header.root())) {
             throw new InvalidProof("the rows of " + group + " are not those of its certified state");
         }
-        return new ProvenGroup(header.height(), rows, header.regime().version() >= Version.THIRD);
+        return new ProvenGroup(header.height(), rows, excerpt.coversTrace());
     }
 
     /** Stamps increase with height, so a height is the frame's if it is not after the frame and the next one is. */

@@ -27,7 +27,7 @@ class RemovedGroupTest {
         List<Seat> seats = cluster.topology().seats().stream()
                 .map(seat -> seat.group() == 0 ? seat.as(Seat.Kind.GONE) : seat)
                 .toList();
-        var keys = Shop.keysOf(cluster, new Topology(1, cluster.topology().version(), 3, 1, 1, seats));
+        var keys = Shop.keysOf(cluster, new Topology(1, 3, 1, 1, seats));
         Verified verified = new Verifier(keys, Limits.DEFAULTS, List.of(Shop.FIRST)).verify(answer);
 
         assertThat(verified.heights()).containsOnlyKeys("g2");

@@ -39,7 +39,7 @@ public final class Allowance {
         return new Allowance(steps(), bytes(), builtBytes -> builtBytes <= most && room.getAsBoolean());
     }
 
-    /** For a run that a replica of release 0.2.0 may have to reproduce. See {@link Balance#olderRules}. */
+    /** For the replay of a log of commands. See {@link Balance#olderRules}. */
     public Allowance underOlderRules(boolean older) {
         balance.olderRules = older;
         return this;

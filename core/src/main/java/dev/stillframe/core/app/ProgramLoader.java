@@ -83,7 +83,7 @@ final class ProgramLoader {
                     .forEach(method -> entries.put(method, sandbox.entry(method.method(), method.keyComponent())));
         }
         var left = new Balance(leeway * INITIALIZER_STEPS, leeway * INITIALIZER_BYTES);
-        // A jar has the same constants for its whole life, also beside replicas of release 0.2.0.
+        // A jar has the same constants for its whole life, under every release and in every verifier.
         left.olderRules = true;
         boolean changed = Version1.matters(() -> sandbox.initialize(left, problems));
         if (problems.any()) {

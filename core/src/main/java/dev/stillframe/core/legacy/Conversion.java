@@ -39,6 +39,11 @@ public final class Conversion {
     private final ObjLongConsumer<BlockRun.Finished> logged;
     private final List<Step> steps;
 
+    /** The term in which this replica last began to convert, and when. */
+    private long begunTerm;
+
+    private long begunAt;
+
     /** {@code logged} hears of each block that is in the log, with its bytes there, and must add it to the ledger. */
     public Conversion(Node node, Ledger ledger, Raft raft, ObjLongConsumer<BlockRun.Finished> logged) {
         this.node = node;
@@ -60,8 +65,15 @@ public final class Conversion {
         if (tip.height() != raft.lastIndex() || !raft.acceptsProposals()) {
             return;
         }
-        // A run may be on any thread, so it expects the state to have been worked out.
-        var _ = tip.state();
+        // Nobody reproduces the block, so a damaged state must be rebuilt first, if there are peers to give another.
+        if (!tip.isSound() && !node.settings().isSoleVoter()) {
+            return;
+        }
+        if (begunTerm != raft.term()) {
+            begunTerm = raft.term();
+            begunAt = node.now();
+            LOG.info("converts its group's state to cluster version {}, and takes no work meanwhile", Version.CURRENT);
+        }
         var opening = new Commands(
                 Header.FORMAT,
                 tip.stamp() + 1,
@@ -72,7 +84,7 @@ public final class Conversion {
         var run = new BlockRun(node.settings(), tip, raft.term(), opening, Catalog.EMPTY);
         if (advance(run)) {
             run.apply(new Item.Enter(new Regime(Version.CURRENT, run.regime().epoch())));
-            LOG.info("converts the last of its group's state to cluster version {}", Version.CURRENT);
+            LOG.info("has converted the state in {} ms", (node.now() - begunAt) / 1000);
         }
         run.commands().items().forEach(Conversion::requireUnseenByReads);
         BlockRun.Finished finished = run.finish();

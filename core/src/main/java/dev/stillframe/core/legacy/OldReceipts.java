@@ -18,7 +18,6 @@ import dev.stillframe.core.updates.block.ReceiptId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 
@@ -53,12 +52,17 @@ record OldReceipts(int group) implements Step {
             Decoder in = new Decoder(expiry.value());
             long bytes = in.varint();
             byte[] key = in.bytes();
-            Receipt receipt = read(Objects.requireNonNull(state.get(key), "an idempotency key has no receipt"));
-            Decoder names = afterSpace(key);
-            var origin = new Origin(
-                    names.string(), receipt.height(), afterSpace(expiry.key()).i64());
-            batches.computeIfAbsent(origin, _ -> new LinkedHashMap<>())
-                    .put(ReceiptId.of(new Identity.Key(names.string())), receipt);
+            byte[] row = state.get(key);
+            if (row != null) {
+                Receipt receipt = read(row);
+                Decoder names = afterSpace(key);
+                var origin = new Origin(
+                        names.string(),
+                        receipt.height(),
+                        afterSpace(expiry.key()).i64());
+                batches.computeIfAbsent(origin, _ -> new LinkedHashMap<>())
+                        .put(ReceiptId.of(new Identity.Key(names.string())), receipt);
+            }
             state.delete(key);
             state.delete(expiry.key());
             run.releaseKeyBytes(bytes);

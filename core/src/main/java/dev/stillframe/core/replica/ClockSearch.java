@@ -115,7 +115,7 @@ final class ClockSearch {
         return settled;
     }
 
-    /** Under cluster version 2 no peer can be asked, so this node's own wall clock has to do. */
+    /** A follower has not asked for the agreed time, so its own wall clock has to do. */
     private long downtimeAfter(Header last) {
         return node.time().isKnown()
                 ? node.time().now() - node.time().skewMicros() - last.stamp()

@@ -14,7 +14,8 @@ public final class Balance {
     public @Nullable Resource exceeded;
 
     /**
-     * Whether the run must do and count exactly what release 0.2.0 does. There {@code ==} in a method named {@code equals} may
+     * Whether the run must do and count exactly what the first release did: in a static initializer, so that a jar's constants never
+     * change, and in the replay of a log of commands. There {@code ==} in a method named {@code equals} may
      * compare identities, a JDK call that works on a part of a value pays for all of it, and a few calls differ from Java's.
      */
     public boolean olderRules;

@@ -18,7 +18,7 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Lets a JDK call that works on a part of its operand pay for that part, in the place of its {@link Charge}s. It follows
- * {@link Metering}, so that a run under {@link Balance#olderRules} counts exactly what release 0.2.0 counts.
+ * {@link Metering}, so that a run under {@link Balance#olderRules} counts exactly what it always has.
  */
 final class Repricing {
     /** The price of each call, as a method of the guest class {@code Parts} that takes the call's operands. */

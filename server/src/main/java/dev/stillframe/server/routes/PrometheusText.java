@@ -51,10 +51,7 @@ final class PrometheusText {
                 reading.footing().reader() ? 1 : 0);
         gauge("stillframe_epoch", "counts the changes of nodes and version that it knows of", (double)
                 reading.footing().topology().epoch());
-        gauge(
-                "stillframe_cluster_version",
-                "the version that the cluster has recorded",
-                reading.footing().topology().version());
+        gauge("stillframe_cluster_version", "the version that the cluster has recorded", Version.CURRENT);
         metrics.metricSnapshot(InfoSnapshot.builder()
                 .name("stillframe_build")
                 .help("the release that the node runs")

@@ -268,7 +268,10 @@ class FollowedPastTest {
         }
         cluster.await(
                 "the group to retire",
-                () -> stage.administer(0, group, new Command.RetireGroup())
+                () -> stage.administer(
+                                0,
+                                group,
+                                new Command.RetireGroup(stage.cluster.topology().epoch()))
                         .body()
                         .get("waiting")
                         .isEmpty());

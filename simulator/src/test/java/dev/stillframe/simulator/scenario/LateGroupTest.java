@@ -80,7 +80,10 @@ class LateGroupTest {
     void norDoesItOnceAnotherGroupHasBeenRemoved() {
         stage.cluster.await(
                 "g2 to retire",
-                () -> stage.administer(0, 2, new Command.RetireGroup())
+                () -> stage.administer(
+                                0,
+                                2,
+                                new Command.RetireGroup(stage.cluster.topology().epoch()))
                         .body()
                         .get("waiting")
                         .isEmpty());

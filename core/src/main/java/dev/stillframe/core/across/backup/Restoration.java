@@ -4,6 +4,7 @@ import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -34,9 +35,9 @@ public final class Restoration {
         this.ids = Tally.leapOfIds(count, random);
     }
 
-    /** The same groups under the same version, with some number of replicas each. */
+    /** The same groups , with some number of replicas each. */
     public static Topology topologyOf(Topology saved, int replicas) {
-        return topologyOf(saved.groupBound(), replicas, saved.version(), saved.foundingGroups(), saved::hasGroup);
+        return topologyOf(saved.groupBound(), replicas, Version.CURRENT, saved.foundingGroups(), saved::hasGroup);
     }
 
     /** A group that is not kept was removed. Its number stays taken, since stored rows may name it. */
@@ -46,7 +47,7 @@ public final class Restoration {
                 .seats().stream()
                         .map(seat -> kept.test(seat.group()) ? seat : seat.as(Seat.Kind.GONE))
                         .toList();
-        return new Topology(0, version, foundingGroups, replicas, replicas, seats);
+        return new Topology(0, foundingGroups, replicas, replicas, seats);
     }
 
     /**

@@ -51,7 +51,7 @@ public record Letter(
         }
     }
 
-    /** A timer's letter as it is sent. 0.2.0 ignores the context of a letter with no callback. */
+    /** A timer's letter as it is sent. Its time lies in the context, which a letter with no callback does not need. */
     public Letter dueAt(long micros) {
         return new Letter(
                 sender, method, argument, null, new Encoder().varint(micros).toBytes(), null);

@@ -29,7 +29,7 @@ public final class Steps {
         void disownReceipts(byte[] key);
 
         /** Copies each of a row's idempotency keys to the one of some heirs that is named for its shard key's hash. */
-        void bequeathReceipts(Entry row, int group, List<String> heirs, LongFunction<String> ownerOf);
+        void bequeathReceipts(Entry row, List<String> heirs, LongFunction<String> ownerOf);
 
         /** Takes the idempotency keys out of a row whose shard keys' hashes its shard does not own. */
         void thinReceipts(Entry row, LongPredicate owned);
@@ -44,7 +44,7 @@ public final class Steps {
     /** Measures the idempotency keys of a shard that a resharding gives to all its heirs. Any thread may use it. */
     @FunctionalInterface
     public interface SharedKeys {
-        long bytesOf(Rows state, String shard, int group);
+        long bytesOf(Rows state, String shard);
     }
 
     private final Runner runner;

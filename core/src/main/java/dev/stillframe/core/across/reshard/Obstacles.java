@@ -78,7 +78,7 @@ final class Obstacles {
                 return "another service has the name " + name;
             }
         }
-        return atLast(state, shards, plan, settings.topology());
+        return atLast(state, plan);
     }
 
     /** Only a declaration says which new shard a row is for. */
@@ -111,8 +111,7 @@ final class Obstacles {
             Rows state, List<Shard> shards, Plan plan, Settings settings, long keyBytes, Steps.SharedKeys shared) {
         long copies = shards.stream()
                 .filter(shard -> shard.group() == settings.group())
-                .mapToLong(shard -> plan.otherHeirsOf(shard.index()).count()
-                        * shared.bytesOf(state, shard.name(), settings.group()))
+                .mapToLong(shard -> plan.otherHeirsOf(shard.index()).count() * shared.bytesOf(state, shard.name()))
                 .sum();
         if (copies == 0 || keyBytes + copies <= settings.heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT) / 4 * 3) {
             return null;
@@ -125,7 +124,7 @@ final class Obstacles {
     }
 
     /** What must still hold when it is frozen. */
-    static @Nullable String atLast(Rows state, List<Shard> shards, Plan plan, Topology topology) {
+    static @Nullable String atLast(Rows state, Plan plan) {
         return FailedMessages.shards(state).stream().anyMatch(plan::covers)
                 ? "it has failed messages. Retry or drop them first"
                 : null;

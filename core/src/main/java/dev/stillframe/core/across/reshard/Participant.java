@@ -227,7 +227,7 @@ final class Participant {
             problem = Topology.groupName(node.group()) + " has no room for a second copy of its shards ("
                     + node.limits().describe(Limit.STATE_HEAP_PERCENT) + "). Move others away first";
         } else if (frozen && !Deployment.of(state().get(Deployment.key())).apart()) {
-            problem = Obstacles.atLast(state(), rows.shards(), own.plan(), node.topology());
+            problem = Obstacles.atLast(state(), own.plan());
         }
         if (copy == null || problem != null) {
             return;
@@ -277,7 +277,7 @@ final class Participant {
                 edit.state().put(put.key(), put.value());
             }
         }
-        sorted.keys().forEach(keys -> edit.bequeathReceipts(keys.row(), node.group(), keys.heirs(), keys.ownerOf()));
+        sorted.keys().forEach(keys -> edit.bequeathReceipts(keys.row(), keys.heirs(), keys.ownerOf()));
         boolean sealed = from.phase() == Reshard.Phase.FROZEN && now.progress() == from.progress() && copy.isWhole();
         now.at(copy.to())
                 .in(sealed ? Reshard.Phase.SEALED : now.phase(), now.round())

@@ -11,14 +11,12 @@ import java.util.List;
 public final class NextEpoch {
     private final Topology now;
     private final List<Seat> seats;
-    private int version;
     private int replicas;
     private int voting;
 
     private NextEpoch(Topology now) {
         this.now = now;
         this.seats = new ArrayList<>(now.seats());
-        this.version = now.version();
         this.replicas = now.replicas();
         this.voting = now.voting();
     }
@@ -49,12 +47,6 @@ public final class NextEpoch {
     public static Topology setReader(Topology now, int node, boolean reader) {
         var next = new NextEpoch(now);
         next.set(node, reader ? Kind.READER : now.isVoter(node) ? Kind.PLAIN : Kind.GONE);
-        return next.build();
-    }
-
-    public static Topology upgrade(Topology now) {
-        var next = new NextEpoch(now);
-        next.version++;
         return next.build();
     }
 
@@ -122,6 +114,6 @@ public final class NextEpoch {
     }
 
     private Topology build() {
-        return new Topology(now.epoch() + 1, version, now.foundingGroups(), replicas, voting, seats);
+        return new Topology(now.epoch() + 1, now.foundingGroups(), replicas, voting, seats);
     }
 }

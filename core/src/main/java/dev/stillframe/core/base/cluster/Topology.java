@@ -18,7 +18,6 @@ public final class Topology {
     public static final int MOST_REPLICAS = 15;
 
     private final long epoch;
-    private final int version;
     private final int foundingGroups;
     private final int replicas;
     private final int voting;
@@ -30,13 +29,12 @@ public final class Topology {
 
     /** A new cluster with no readers. */
     public Topology(int groups, int replicas) {
-        this(0, Version.newest(), groups, replicas, replicas, seatsOf(groups, replicas));
+        this(0, groups, replicas, replicas, seatsOf(groups, replicas));
     }
 
     /** @throws IllegalArgumentException unless each group has all of its replicas once, or none */
-    public Topology(long epoch, int version, int foundingGroups, int replicas, int voting, List<Seat> seats) {
+    public Topology(long epoch, int foundingGroups, int replicas, int voting, List<Seat> seats) {
         this.epoch = epoch;
-        this.version = version;
         this.foundingGroups = foundingGroups;
         this.replicas = replicas;
         this.voting = voting;
@@ -75,7 +73,7 @@ public final class Topology {
     public Topology withReaders(List<Integer> nodes) {
         List<Seat> changed = new ArrayList<>(seats);
         nodes.forEach(node -> changed.set(node, seats.get(node).as(Seat.Kind.READER)));
-        return new Topology(epoch, version, foundingGroups, replicas, voting, changed);
+        return new Topology(epoch, foundingGroups, replicas, voting, changed);
     }
 
     /** The same epoch, with more readers that have no vote. */
@@ -83,17 +81,12 @@ public final class Topology {
         List<Seat> changed = new ArrayList<>(seats);
         int first = (int) seats.stream().filter(seat -> !seat.hasGroup()).count();
         IntStream.range(first, first + count).mapToObj(Seat::apart).forEach(changed::add);
-        return new Topology(epoch, version, foundingGroups, replicas, voting, changed);
+        return new Topology(epoch, foundingGroups, replicas, voting, changed);
     }
 
     /** Rises by one with each change while the cluster runs. */
     public long epoch() {
         return epoch;
-    }
-
-    /** The cluster's {@link Version}. It rises only once every node runs a release that has the next. */
-    public int version() {
-        return version;
     }
 
     /** How many groups the cluster began with. Shards that were never moved lie round-robin over these. */
@@ -249,7 +242,6 @@ public final class Topology {
     public boolean equals(Object other) {
         return other instanceof Topology that
                 && epoch == that.epoch
-                && version == that.version
                 && foundingGroups == that.foundingGroups
                 && replicas == that.replicas
                 && voting == that.voting

@@ -7,19 +7,9 @@ package dev.stillframe.core.base.cluster;
 public final class Version {
     public static final int CURRENT = 4;
 
-    /** The first that a cluster records. Release 0.1.0 recorded none, and its data opens under this one. */
-    public static final int FIRST = 2;
-
-    /** The formats and rules that came after release 0.2.0. */
-    public static final int THIRD = 3;
-
     private Version() {}
 
     public static String release() {
         return "0.4.0";
-    }
-
-    public static int newest() {
-        return CURRENT;
     }
 }

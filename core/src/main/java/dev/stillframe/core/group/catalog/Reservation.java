@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A group's promise to the deployment or drop that is between its two rounds: no other, and no move, resharding or removal of a
- * group, begins before that has ended. It lapses, since the node that took it may die. It is one row, from cluster version 3 on.
+ * group, begins before that has ended. It lapses, since the node that took it may die. It is one row.
  *
  * @param holder names the command, so that one which is run again goes on with it
  * @param broughtJar whether no other try at this deployment can have needed its jar

@@ -4,10 +4,9 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 
 /**
- * The rules under which a block was made. A block keeps those of the last, unless a command of the cluster changes them.
+ * The rules under which a block was made. A block keeps those of the last, unless one of its items changes them.
  *
- * @param version the behaviour and formats that every node of the cluster is known to have. It is 1 under cluster
- *     version 2, and the cluster version from then on
+ * @param version the cluster version whose form the state has. It is 1 for those before 3, and in a new group's empty state
  * @param epoch counts the changes of placement that this group has taken part in
  */
 public record Regime(long version, long epoch) {

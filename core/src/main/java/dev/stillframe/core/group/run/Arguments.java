@@ -102,7 +102,7 @@ public final class Arguments {
         return convert(shard, limits, false, ifInvalid, work);
     }
 
-    /** The same, where a replica of release 0.2.0 may have to come to the same result. */
+    /** The same, also for the replay of a log of commands. */
     public static <T extends @Nullable Object> T convert(
             Shard shard, Limits limits, boolean olderRules, Code ifInvalid, Supplier<T> work) throws Refusal {
         try {

@@ -14,6 +14,11 @@ import java.util.List;
 public record Excerpt(List<Header> headers, byte[] rows) implements Shown {
     public static final int FORMAT = 1;
 
+    /** Whether its node has also signed the answer's trace, as nodes do from cluster version 3 on. */
+    public boolean coversTrace() {
+        return headers.getFirst().regime().version() >= 3;
+    }
+
     @Override
     public long height() {
         return headers.getFirst().height();

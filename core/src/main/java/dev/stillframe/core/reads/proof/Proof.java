@@ -1,7 +1,6 @@
 package dev.stillframe.core.reads.proof;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.runtime.call.Json;
@@ -31,9 +30,7 @@ public record Proof(int format, byte[] cluster, int node, Call call, List<Eviden
 
     /** Whether the node's signature covers the answer's trace. In the oldest saved proofs it does not. */
     public boolean coversTrace() {
-        return groups.stream()
-                .anyMatch(group -> !(group.shown() instanceof Excerpt excerpt)
-                        || excerpt.headers().getFirst().regime().version() >= Version.THIRD);
+        return groups.stream().anyMatch(group -> !(group.shown() instanceof Excerpt excerpt) || excerpt.coversTrace());
     }
 
     /** The statement of an answer with no trace. */

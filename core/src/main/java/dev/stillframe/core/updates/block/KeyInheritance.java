@@ -43,7 +43,7 @@ public final class KeyInheritance {
     }
 
     /** The room that each heir needs for those keys of a shard that all its heirs get. It reads all the shard's keys. */
-    public static long bytesForEveryHeir(Rows state, String shard, int group) {
+    public static long bytesForEveryHeir(Rows state, String shard) {
         long bytes = 0;
         byte[] from = new ReceiptTable(shard, true).prefix();
         byte[] end = StateKeys.after(from);

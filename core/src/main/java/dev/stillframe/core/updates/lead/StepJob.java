@@ -46,7 +46,7 @@ public record StepJob(long after, Consumer<Steps.Edit> step, Runnable logged) im
         }
 
         @Override
-        public void bequeathReceipts(Entry row, int group, List<String> heirs, LongFunction<String> ownerOf) {
+        public void bequeathReceipts(Entry row, List<String> heirs, LongFunction<String> ownerOf) {
             KeyInheritance.bequeath(row, heirs, ownerOf).forEach(cut::add);
         }
 

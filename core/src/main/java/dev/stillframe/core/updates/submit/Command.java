@@ -1,7 +1,6 @@
 package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.across.message.Triage;
-import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -95,12 +94,7 @@ public sealed interface Command {
     }
 
     /** Readies a group to be removed by the change that follows an epoch, or asks how far that has come. */
-    record RetireGroup(long epoch) implements Command {
-        /** As release 0.2.0 asks for it. */
-        public RetireGroup() {
-            this(Retirement.ANY_EPOCH);
-        }
-    }
+    record RetireGroup(long epoch) implements Command {}
 
     /** Offers a change as the one that begins an epoch, and asks which was taken. */
     record ProposeEpoch(long epoch, String change) implements Command {}
@@ -128,7 +122,6 @@ public sealed interface Command {
             case 5 -> new Messages(Triage.read(in));
             case 6 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE));
             case 20 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE), true);
-            case 7 -> new RetireGroup();
             case 11 -> new RetireGroup(in.i64());
             case 12 -> new ProposeEpoch(in.i64(), in.string());
             case 13 -> new WriteOff(in.below(Topology.MOST_GROUPS), in.i64());
@@ -185,7 +178,6 @@ public sealed interface Command {
             case Messages messages -> messages.triage().write(out.u8(5));
             case MoveShard move ->
                 out.u8(move.follows() ? 20 : 6).string(move.shard()).varint(move.group());
-            case RetireGroup retire when retire.epoch() == Retirement.ANY_EPOCH -> out.u8(7);
             case RetireGroup retire -> out.u8(11).i64(retire.epoch());
             case ProposeEpoch propose -> out.u8(12).i64(propose.epoch()).string(propose.change());
             case WriteOff off -> out.u8(13).varint(off.group()).i64(off.epoch());
