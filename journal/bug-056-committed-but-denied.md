@@ -8,12 +8,11 @@
   calls. `call` parsed with Jackson's default limits, and outside its handling of doubt. A verdict covers only a proxy's last try.
 - **Fix.** Before a keyed update is refused for its name or argument, each group that could have run it is asked for its receipt (`Recall`,
   from cluster version 3). `close` waits for calls. `call` parses whatever a node writes, and is in doubt about anything else.
-  A proxy that resends must list its tries in `Stillframe-Tries`, as the manual's nginx file does. After several, both clients take an
-  update's refusal for `outcome_unknown`, unless it has a token. **Behind a proxy that resends and does not say so, the bug remains.** To
-  doubt every proxy was tried, and caused [bug 241](bug-241-old-proxy-hides-refusals.md).
+  Behind a proxy, both clients [settle](settling-refusals.md) a refusal in the group's log before they report it.
 - **Test.** `RetriesTest.aKeyedUpdateGetsItsFirstReplyThoughARollbackRefusesItsCall`,
   `StillframeClientTest.closingLetsAnUpdateInDoubtGoOnToItsAnswer` and `CallCommandTest.anAnswerIsPrintedWhateverKeysItsMapsHave`. Each
   failed without its fix. The scripts `retry-after-rollback`, `java-close-hides-doubt` and `call-fails-after-commit` pass. For the proxy,
-  `ResendingGatewayTest` and `gateway.test.ts` failed without the fix, and `resending-proxy-denies-commit` passes, also as its control.
+  `ResendingGatewayTest` and `gateway.test.ts` failed without the fix, and `resending-proxy-denies-commit`,
+  `unlisted-resend-denies-commit` and `late-try-runs-after-refusal` pass.
 - **Cost.** Such a refusal takes a block in each of those groups, and is `unavailable` while one is down. `close` can take as long as the
   longest deadline.

@@ -4,8 +4,7 @@
 - **How it showed.** Through a proxy that never resends, `bad_request`, `not_found` and `unauthorized` reached programs as `outcome_unknown`, which
   no repeat could settle.
 - **Cause.** The clients guessed at a proxy from a refusal's headers, and doubted every one that did not say that it had tried once.
-- **Fix.** The guess is gone, with the header that nodes sent for it. Only a `Stillframe-Tries` that lists several tries raises doubt. An
-  `unauthorized` from a second try is byte for byte that of a first, so no client can tell them apart unless the proxy says.
-- **Test.** `ResendingGatewayTest.aGatewayThatListsNoTriesHidesNoRefusal` and `gateway.test.ts` hold the rule. The first was seen to fail with
-  a client that takes a `Date` for a proxy's sign. The script `old-nginx-file-hides-refusals` failed before the fix, and passes.
-- **Cost.** Bug 56 remains behind a proxy that resends without that header.
+- **Fix.** A refusal that comes through a proxy is [settled](settling-refusals.md), and then reported as it is. A wrong key is found before any
+  update is sent.
+- **Test.** `ResendingGatewayTest` and `gateway.test.ts` hold the rule. The script `old-nginx-file-hides-refusals` showed the bug, and passes.
+- **Cost.** Such a refusal takes one more request, and a block.

@@ -17,6 +17,11 @@ The turn that ends such a wait begins no other, so a leader whose turns are all 
 
 What is left, by argument: a leap still shows until the answers come if they take over 150 ms, if it falls into such a wait, or in a group of one replica. If both clocks leap and the voters that are up disagree, nobody can tell which is right.
 
+None of that can make a timer early, by the code. `BlockTime` lets timers fall due only up to `AgreedTime.vouched`, which is a reading that a majority's wall
+clocks have already shown, and which does not run on with the leader's monotonic clock or with the stamps. A timer that is set from a `cx.now()` that is ahead
+is only later. Order, frames and the lifetime of keys do not use `cx.now()`. The same holds for what is left of [bug 18](bug-018-one-wrong-clock.md), except
+that a group of one replica has only its own wall clock to vouch.
+
 ## Test
 
 `CorrectedTimeTest.norDoesALeapOfTheLeadersOwnClocksShowInAnUpdate`, whose two cases were seen to fail without the fix.

@@ -8,7 +8,7 @@ export const DEFAULT_DEADLINE_MS = 10_000;
 /** Half the time for which a cluster keeps idempotency keys by default. A later retry could run an update twice. */
 export const MAX_DEADLINE_MS = 300_000;
 /** How long the first attempt may take. It doubles whenever that proves too short. */
-const FIRST_PATIENCE_MS = 1_000;
+export const FIRST_PATIENCE_MS = 1_000;
 /** The most that a cluster allows by default. */
 const MAX_PATIENCE_MS = 5_000;
 /** A request gets more for its upload, as over a link this slow. A node's time begins only once it has all of it. */
@@ -42,14 +42,38 @@ interface Ended {
   readonly attempt: Attempt;
 }
 
-/** Takes one read or update through as many attempts as its deadline allows. Only an update has a key. */
-export async function call(sender: Sender, idempotencyKey: string | undefined, deadlineMs: number): Promise<Answered> {
+/** How a call ended: in its answer, or else in its last failure. */
+export interface Ending {
+  readonly attempt: Attempt;
+  /** Whether an attempt may have run, or may still. */
+  readonly inDoubt?: boolean;
+  /** Whether a refusal has come through a proxy, and so says nothing of the proxy's other tries. */
+  readonly unsettled?: boolean;
+}
+
+/** Throws unless the call was answered. Only an update has a key. */
+export function conclude({ attempt, inDoubt, unsettled }: Ending, idempotencyKey?: string): Answered {
+  if (attempt.kind === "answered") {
+    return attempt;
+  }
+  const last = new CallError(attempt.code, attempt.message, idempotencyKey);
+  if (idempotencyKey === undefined || !(inDoubt || unsettled) || last.code === "outcome_unknown") {
+    throw last;
+  }
+  const why = inDoubt ? "an attempt may have taken effect" : "a proxy may have made several attempts";
+  const reason = `${why}, and the last one ended in ${last.message}`;
+  throw new CallError("outcome_unknown", reason, idempotencyKey, { cause: last });
+}
+
+/** Takes one read or update through as many attempts as its deadline allows. */
+export async function call(sender: Sender, isUpdate: boolean, deadlineMs: number): Promise<Ending> {
   const end = performance.now() + deadlineMs;
   const minBusyRetryMs = Math.max(MIN_RETRY_MS, Math.min(deadlineMs / 4, MIN_BUSY_RETRY_MS));
   let patienceMs = sender.patient ? MAX_PATIENCE_MS : FIRST_PATIENCE_MS;
   let pauseMs = FIRST_PAUSE_MS;
   // Whether an attempt may have run, or may still. Only the service's own verdict can undo that.
   let inDoubt = false;
+  let unsettled = false;
   const stalledOn: Node[] = [];
   let tried: Node | undefined;
   for (;;) {
@@ -58,7 +82,7 @@ export async function call(sender: Sender, idempotencyKey: string | undefined, d
     // A table's answer cannot end inside a block, so it may take however long the link needs.
     const mostMs = sender.patient ? Number.POSITIVE_INFINITY : end - performance.now();
     tried = sender.nodes.pickAfter(tried, stalledOn);
-    const { node, attempt } = await ask(sender, tried, waitMs, mostMs, idempotencyKey === undefined);
+    const { node, attempt } = await ask(sender, tried, waitMs, mostMs, !isUpdate);
     const stalled = performance.now() - began >= STALL_MS;
     judge(sender.nodes, node, attempt, stalled);
     if (stalled) {
@@ -66,27 +90,28 @@ export async function call(sender: Sender, idempotencyKey: string | undefined, d
     }
     if (attempt.kind !== "lost" && attempt.token) {
       inDoubt = false;
+      unsettled = false;
       sender.heard(node.url, attempt.token);
     }
     if (attempt.kind === "answered") {
       sender.pace.answered();
-      return attempt;
+      return { attempt };
     }
-    const maybeResent = attempt.kind === "refused" && attempt.maybeResent && !attempt.token;
-    inDoubt ||= attempt.kind === "lost" ? attempt.sent : attempt.code === "outcome_unknown" || maybeResent;
+    unsettled ||= isUpdate && attempt.kind === "refused" && attempt.proxied && !attempt.token;
+    inDoubt ||= attempt.kind === "lost" ? attempt.sent : attempt.code === "outcome_unknown";
     if (attempt.code === "deadline" || attempt.code === "outcome_unknown") {
       patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS + Math.floor(sender.requestBytes / SLOWEST_BYTES_PER_MS));
     }
     const shortOfTime = attempt.code === "overloaded" || attempt.code === "deadline";
     const busy = shortOfTime && attempt.kind === "refused";
-    const minRetryMs = busy && idempotencyKey !== undefined && !inDoubt ? minBusyRetryMs : MIN_RETRY_MS;
+    // The last refusal through a proxy must leave time to settle it.
+    const minRetryMs = unsettled ? 2 * minBusyRetryMs : busy && isUpdate && !inDoubt ? minBusyRetryMs : MIN_RETRY_MS;
     // Where the cluster is short of time, a retry also waits for the client's pace.
     do {
       const spareMs = end - performance.now() - minRetryMs;
       if (spareMs <= 0 || !WORTH_RETRYING.includes(attempt.code)) {
-        const reason = attempt.kind === "lost" ? `${node.url}: ${attempt.message}` : attempt.message;
-        const last = new CallError(attempt.code, reason, idempotencyKey);
-        throw inDoubt && idempotencyKey !== undefined ? doubt(last, maybeResent) : last;
+        const last = attempt.kind === "lost" ? { ...attempt, message: `${node.url}: ${attempt.message}` } : attempt;
+        return { attempt: last, inDoubt, unsettled };
       }
       // A random while, so that clients do not return in step.
       await sleep(Math.min(spareMs, (pauseMs * (1 + Math.random())) / 2));
@@ -138,13 +163,4 @@ function judge(nodes: Nodes, node: Node, attempt: Attempt, stalled: boolean): vo
   } else {
     nodes.served(node);
   }
-}
-
-function doubt(last: CallError, maybeResent: boolean): CallError {
-  if (last.code === "outcome_unknown") {
-    return last;
-  }
-  const why = maybeResent ? "the gateway made several attempts" : "an attempt may have taken effect";
-  const reason = `${why}, and the last one ended in ${last.message}`;
-  return new CallError("outcome_unknown", reason, last.idempotencyKey, { cause: last });
 }

@@ -1,11 +1,12 @@
 import { randomInt, randomUUID } from "node:crypto";
-import { call, DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS, type Sender } from "./call.js";
+import { call, conclude, DEFAULT_DEADLINE_MS, type Ending, MAX_DEADLINE_MS, type Sender } from "./call.js";
 import { Discovery, nodeUrl } from "./discovery.js";
 import { Follower } from "./follower.js";
 import { stringify } from "./json.js";
 import { BulkLoad } from "./load.js";
 import { Nodes } from "./nodes.js";
 import { Pace } from "./pace.js";
+import { Settlement } from "./settlement.js";
 import { type Answered, type Token, Transport } from "./transport.js";
 
 /** What a header would alter, and what looks like the escape of that. Either would make different keys one. */
@@ -68,6 +69,7 @@ export class StillframeClient {
   readonly #discovery: Discovery | undefined;
   readonly #transport: Transport;
   readonly #authorization: Record<string, string>;
+  readonly #settlement: Settlement;
   #token: Token | undefined;
   #closed = false;
   #underWay = 0;
@@ -79,6 +81,7 @@ export class StillframeClient {
     this.#nodes = new Nodes(nodes.map(nodeUrl), randomInt(2 ** 31), () => performance.now());
     this.#transport = new Transport(authority);
     this.#authorization = key?.trim() ? { Authorization: `Bearer ${key.trim()}` } : {};
+    this.#settlement = new Settlement("Authorization" in this.#authorization);
     this.#discovery = onlyGivenNodes
       ? undefined
       : new Discovery(this.#nodes, (url) =>
@@ -141,10 +144,8 @@ export class StillframeClient {
     const pace = new Pace();
     return new Follower(
       (rest) =>
-        this.#run(
-          { ...this.#sender(pace, path + rest, this.#authorization), patient: true },
-          undefined,
-          DEFAULT_DEADLINE_MS,
+        this.#run(undefined, () =>
+          call({ ...this.#sender(pace, path + rest, this.#authorization), patient: true }, false, DEFAULT_DEADLINE_MS),
         ),
       position ?? undefined,
     );
@@ -176,7 +177,7 @@ export class StillframeClient {
   }
 
   async #call<R>(
-    segments: readonly string[],
+    [kind, service, method]: readonly [string, string, string],
     text: string,
     options: CallOptions,
     own: Readonly<Record<string, string | undefined>>,
@@ -185,18 +186,29 @@ export class StillframeClient {
     if (!(deadlineMs > 0 && deadlineMs <= MAX_DEADLINE_MS)) {
       throw new RangeError(`a deadline is above zero and 5 minutes at most, not ${deadlineMs} ms`);
     }
-    const path = `/v1/${segments.map(encodeURIComponent).join("/")}`;
-    const headers = defined({
+    const target = `${encodeURIComponent(service)}/${encodeURIComponent(method)}`;
+    const key = own["Idempotency-Key"];
+    const named = defined({
       ...own,
-      "Idempotency-Key": own["Idempotency-Key"]?.replace(ALTERED_IN_A_HEADER, encodeURIComponent),
+      "Idempotency-Key": key?.replace(ALTERED_IN_A_HEADER, encodeURIComponent),
+      "Stillframe-Call": key === undefined ? undefined : randomUUID(),
       "Content-Type": "application/json",
       ...this.#authorization,
+    });
+    const headers = defined({
+      ...named,
       "Stillframe-Token": this.#token?.text,
       "Stillframe-Trace": options.trace ? "true" : undefined,
       traceparent: options.traceparent,
     });
-    const sender = this.#sender(this.#pace, path, headers, text);
-    const { token, body, json } = await this.#run(sender, own["Idempotency-Key"], deadlineMs);
+    const tries = this.#sender(this.#pace, `/v1/${kind}/${target}`, headers, text);
+    const check = () => this.#sender(this.#pace, `/v1/settle/${target}`, this.#authorization);
+    const settle = (whole: boolean) => this.#sender(this.#pace, `/v1/settle/${target}`, named, whole ? text : "");
+    const { token, body, json } = await this.#run(key, () =>
+      key === undefined
+        ? call(tries, false, deadlineMs)
+        : this.#settlement.run(service, { tries, check, settle }, deadlineMs),
+    );
     const { heights = {}, read_heights: readHeights = {}, trace } = body;
     return { result: body.result as R, token, heights, readHeights, trace, json };
   }
@@ -230,13 +242,13 @@ export class StillframeClient {
     return defined({ ...headers, "Stillframe-Cluster": this.#nodes.clusterOf(url) });
   }
 
-  async #run(sender: Sender, idempotencyKey: string | undefined, deadlineMs: number): Promise<Answered> {
+  async #run(idempotencyKey: string | undefined, attempts: () => Promise<Ending>): Promise<Answered> {
     if (this.#closed) {
       throw new Error("the client is closed");
     }
     this.#underWay++;
     try {
-      return await call(sender, idempotencyKey, deadlineMs);
+      return conclude(await attempts(), idempotencyKey);
     } finally {
       this.#underWay--;
       if (this.#closed) {

@@ -7,8 +7,8 @@ import { parse } from "./json.js";
 const MAX_ANSWER_BYTES = 256 << 20;
 /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
 const VERDICT = "stillframe-verdict";
-/** A gateway's list of the status of each try. */
-const TRIES = "stillframe-tries";
+/** A node names its own URL in this on every refusal. It is for one hop, so a proxy drops it. */
+const KEEP_ALIVE = "keep-alive";
 
 /** What a client has seen: a frame in decimal, and the text by which the cluster vouches for it. */
 export interface Token {
@@ -36,17 +36,30 @@ export interface Answered {
   readonly json: string;
 }
 
+export interface Refused {
+  readonly kind: "refused";
+  readonly code: Code;
+  readonly message: string;
+  readonly token: Token | undefined;
+  readonly status: number | undefined;
+  /** Whether it may have come through a proxy, which may have sent the request more than once. */
+  readonly proxied: boolean;
+}
+
+/** A group's word that no try of an update has run, and that none can. */
+export const NOT_RUN: Refused = {
+  kind: "refused",
+  code: "not_found",
+  message: "the update has not run",
+  token: undefined,
+  status: 200,
+  proxied: false,
+};
+
 /** How one request to one node ended. `lost`: nothing came back, or nothing that a node said. */
 export type Attempt =
   | Answered
-  | {
-      readonly kind: "refused";
-      readonly code: Code;
-      readonly message: string;
-      readonly token: Token | undefined;
-      /** Whether a gateway may have sent the request to another node first. */
-      readonly maybeResent: boolean;
-    }
+  | Refused
   | {
       readonly kind: "lost";
       readonly code: "deadline" | "unavailable";
@@ -126,7 +139,7 @@ export class Transport {
         response.on("end", () => {
           clearTimeout(timer);
           abandon.removeEventListener("abort", giveUp);
-          resolve(interpret(response, Buffer.concat(chunks).toString()));
+          resolve(interpret(url, response, Buffer.concat(chunks).toString()));
         });
       });
     });
@@ -144,7 +157,7 @@ export class Transport {
   }
 }
 
-function interpret({ statusCode, headers }: http.IncomingMessage, json: string): Attempt {
+function interpret(url: string, { statusCode, headers }: http.IncomingMessage, json: string): Attempt {
   const body = tryParse(json);
   const token =
     typeof body.token === "string" && /^-?\d+$/.test(`${body.frame}`)
@@ -154,9 +167,12 @@ function interpret({ statusCode, headers }: http.IncomingMessage, json: string):
   if (statusCode === 200 && answers && token) {
     return { kind: "answered", token, body: body as AnswerBody, json };
   }
+  if (statusCode === 200 && body.ran === false) {
+    return NOT_RUN;
+  }
   if (VERDICT in headers && typeof body.error?.code === "string") {
-    const maybeResent = !/^(\d{3})?$/.test(`${headers[TRIES] ?? ""}`);
-    return { kind: "refused", code: body.error.code, message: body.error.message ?? "", token, maybeResent };
+    const { code, message = "" } = body.error;
+    return { kind: "refused", code, message, token, status: statusCode, proxied: !isDirect(url, headers) };
   }
   // Such as a gateway's error, which says nothing of what the node did.
   return {
@@ -167,7 +183,14 @@ function interpret({ statusCode, headers }: http.IncomingMessage, json: string):
   };
 }
 
-function tryParse(json: string): Partial<AnswerBody> & { error?: { code?: Code; message?: string } } {
+/** A proxy that passes on every header still has another address than the node's. */
+function isDirect(url: string, headers: http.IncomingHttpHeaders): boolean {
+  const named = /^node="(.*)"$/.exec(`${headers[KEEP_ALIVE]}`)?.[1] ?? "";
+  const originOf = (text: string) => new URL(text).origin.replace("//localhost:", "//127.0.0.1:");
+  return URL.canParse(named) && originOf(named) === originOf(url);
+}
+
+function tryParse(json: string): Partial<AnswerBody> & { ran?: unknown; error?: { code?: Code; message?: string } } {
   try {
     return parse(json) ?? {};
   } catch {

@@ -1,21 +1,78 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { StillframeClient } from "../src/index.js";
-import { mockNode, refuse, type Step, verdict } from "./mock.js";
+import { type TestContext, test } from "node:test";
+import { type CallError, StillframeClient } from "../src/index.js";
+import { answer, mockNode, refuse, reply, type Step, verdict } from "./mock.js";
 
-const DENIED = refuse("unauthorized");
+const NOT_RUN = reply(200, '{"ran":false}');
+const BAD = verdict({ error: { code: "bad_request", message: "no such field" } }, 400);
+const TOO_LARGE = verdict({ error: { code: "bad_request", message: "too large" } }, 413);
+const DENIED = verdict({ error: { code: "unauthorized", message: "no such key" } }, 401);
 const REJECTED = verdict({ error: { code: "rejected", message: "taken" }, frame: "12", token: "t12" });
+const PASSED_ON: Step = (response) => BAD(response.setHeader("Keep-Alive", 'node="http://127.0.0.1:7000"'));
+const BUSY: Step = (response) => (response.req.url?.includes("settle") ? NOT_RUN : refuse("overloaded"))(response);
 
-const CASES: [string, Record<string, string>, Step, string][] = [
-  ["through a proxy that lists no tries", {}, DENIED, "unauthorized"],
-  ["of a proxy's second try", { "Stillframe-Tries": "502, 401" }, DENIED, "outcome_unknown"],
-  ["of a proxy's only try", { "Stillframe-Tries": "401" }, DENIED, "unauthorized"],
-  ["by the service, on a second try", { "Stillframe-Tries": "502, 422" }, REJECTED, "rejected"],
+async function behindProxy(t: TestContext, script: Step[], key = "secret") {
+  const proxy = await mockNode(t, script);
+  proxy.direct = false;
+  const client = new StillframeClient({ nodes: [proxy.url], key });
+  const update = () =>
+    client.update("kv", "add", 5, { idempotencyKey: "k", deadlineMs: 2_000 }).then(
+      ({ result }) => `${result}`,
+      (error: CallError) => error.code,
+    );
+  return { proxy, client, update };
+}
+
+const CASES: [string, Step[], string][] = [
+  ["whose earlier try ran", [DENIED, answer(7, "1")], "1"],
+  ["whose earlier try was rejected", [BAD, REJECTED], "rejected"],
+  ["that cannot be settled", [BAD, reply(502, "<html>"), refuse("unavailable")], "outcome_unknown"],
+  ["for overload", [BUSY], "overloaded"],
+  ["that every node gives alike", [BAD], "bad_request"],
+  ["with the name of the node behind it", [PASSED_ON, answer(7, "1")], "1"],
 ];
 
-for (const [name, headers, refusal, code] of CASES) {
-  test(`an update's refusal ${name} is ${code}`, async (t) => {
-    const node = await mockNode(t, [(response) => refusal(response.setHeaders(new Headers(headers)))]);
-    await assert.rejects(new StillframeClient({ nodes: [node.url] }).update("kv", "add"), { code });
+for (const [name, script, outcome] of CASES) {
+  test(`a refusal through a proxy ${name} ends in ${outcome}`, async (t) => {
+    assert.equal(await (await behindProxy(t, script)).update(), outcome);
   });
 }
+
+test("a settled refusal is reported, and the same key then makes another call", async (t) => {
+  const { proxy, client, update } = await behindProxy(t, [BAD, NOT_RUN, answer(7, "1")]);
+  client.observe({ frame: "1", text: "t1" });
+  assert.deepEqual([await update(), await update()], ["bad_request", "1"]);
+  const sent = proxy.seen.map(({ path, body }) => `${path} ${body}`);
+  assert.deepEqual(sent, ["/v1/update/kv/add 5", "/v1/settle/kv/add 5", "/v1/update/kv/add 5"]);
+  assert.deepEqual(proxy.header("idempotency-key"), ["k", "k", "k"]);
+  assert.deepEqual(proxy.header("stillframe-token"), ["t1", undefined, "t1"]);
+  const [first, settled, next] = proxy.header("stillframe-call");
+  assert.equal(first, settled);
+  assert.notEqual(first, next);
+});
+
+test("a wrong key is found before any update is sent", async (t) => {
+  const { proxy, update } = await behindProxy(t, [DENIED]);
+  assert.equal(await update(), "outcome_unknown");
+  proxy.check = DENIED;
+  assert.deepEqual([await update(), await update()], ["unauthorized", "unauthorized"]);
+  assert.equal(proxy.seen.length, 2);
+});
+
+test("a missing key stays unauthorized", async (t) => {
+  assert.equal(await (await behindProxy(t, [DENIED], "")).update(), "unauthorized");
+});
+
+test("an argument that is too large is settled without it", async (t) => {
+  const { proxy, update } = await behindProxy(t, [TOO_LARGE, NOT_RUN]);
+  assert.equal(await update(), "bad_request");
+  assert.equal(proxy.seen[1]?.body, "");
+});
+
+test("a service's refusal and a node's own need no settling", async (t) => {
+  const { proxy, update } = await behindProxy(t, [REJECTED, BAD]);
+  assert.equal(await update(), "rejected");
+  proxy.direct = true;
+  assert.equal(await update(), "bad_request");
+  assert.equal(proxy.seen.length, 2);
+});

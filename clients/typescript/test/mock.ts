@@ -15,6 +15,10 @@ export interface MockNode {
   readonly seen: { path: string | undefined; headers: http.IncomingHttpHeaders; body: string }[];
   /** What it says of the cluster's nodes. */
   readonly nodes: object[];
+  /** Whether it names itself, as a node does and a proxy does not. */
+  direct: boolean;
+  /** What it says when a client checks its key. */
+  check: Step;
   /** One header of each request so far. */
   header(name: string): unknown[];
   stop(): void;
@@ -35,8 +39,8 @@ export function refuse(code: string): Step {
   return verdict({ error: { code, message: "because" } });
 }
 
-export function verdict(body: object): Step {
-  return (response) => response.writeHead(503, { "Stillframe-Verdict": "true" }).end(JSON.stringify(body));
+export function verdict(body: object, status = 503): Step {
+  return (response) => response.writeHead(status, { "Stillframe-Verdict": "true" }).end(JSON.stringify(body));
 }
 
 /** A node on loopback that follows a script, and repeats its last step. */
@@ -49,6 +53,13 @@ export async function mockNode(t: TestContext, script: Step[], tls?: https.Serve
       response.end(JSON.stringify({ cluster: "ours", nodes }));
       return;
     }
+    if (request.method === "GET" && request.url?.includes("/v1/settle/")) {
+      node.check(response);
+      return;
+    }
+    if (node.direct) {
+      response.setHeader("Keep-Alive", `node="${node.url}"`);
+    }
     seen.push({ path: request.url, headers: request.headers, body: await text(request) });
     script[Math.min(seen.length, script.length) - 1]?.(response);
   });
@@ -56,7 +67,9 @@ export async function mockNode(t: TestContext, script: Step[], tls?: https.Serve
   const stop = () => server.close().closeAllConnections();
   t.after(stop);
   const header = (name: string) => seen.map((each) => each.headers[name]);
-  return { url: `${tls ? "https" : "http"}://127.0.0.1:${port}`, seen, nodes, header, stop };
+  const url = `${tls ? "https" : "http"}://127.0.0.1:${port}`;
+  const node: MockNode = { url, seen, nodes, direct: true, check: reply(200, '{"ok":true}'), header, stop };
+  return node;
 }
 
 async function listen(server: http.Server): Promise<number> {

@@ -9,9 +9,13 @@ sealed interface Attempt {
 
     /**
      * @param token that of the state which a service's refusal came from
-     * @param maybeResent whether a gateway may have sent the request to another node first
+     * @param status that of HTTP, or 0 if no node said this
+     * @param proxied whether it may have come through a proxy, which may have sent the request more than once
      */
-    record Refused(Code code, String message, @Nullable Token token, boolean maybeResent) implements Attempt {}
+    record Refused(Code code, String message, @Nullable Token token, int status, boolean proxied) implements Attempt {
+        /** A group's word that no try of an update has run, and that none can. */
+        static final Refused NOT_RUN = new Refused(Code.OTHER, "the update has not run", null, 200, false);
+    }
 
     /**
      * Nothing came back, or nothing that a node said.

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** One read or update, through as many attempts as its deadline allows. */
 final class Call {
     /** How long the first attempt may take. It doubles whenever that proves too short. */
-    private static final long FIRST_PATIENCE_MS = 1_000;
+    static final long FIRST_PATIENCE_MS = 1_000;
 
     /** The most that a cluster allows by default. */
     private static final long MAX_PATIENCE_MS = 5_000;
@@ -57,6 +57,9 @@ final class Call {
     /** Whether an attempt may have run, or may still. Only the service's own verdict can undo that. */
     private boolean inDoubt;
 
+    /** Whether a refusal has come through a proxy, and so says nothing of the proxy's other tries. */
+    private boolean unsettled;
+
     /** @param idempotencyKey null for a read */
     Call(Nodes nodes, Pace pace, Sender sender, @Nullable String idempotencyKey, Duration deadline) {
         this.nodes = nodes;
@@ -75,6 +78,34 @@ final class Call {
     }
 
     Attempt.Answered run() {
+        return conclude(end());
+    }
+
+    /** Throws unless the call was answered. */
+    Attempt.Answered conclude(Attempt last) {
+        if (last instanceof Attempt.Refused refused) {
+            throw exception(refused);
+        }
+        return (Attempt.Answered) last;
+    }
+
+    boolean isUnsettled() {
+        return unsettled;
+    }
+
+    /** Hears that no try has run, and that none can. */
+    void settle() {
+        inDoubt = false;
+        unsettled = false;
+    }
+
+    /** Another call in what is left of this one's time. */
+    Call followedBy(Sender next) {
+        return new Call(nodes, pace, next, idempotencyKey, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+    }
+
+    /** The answer, or else the last refusal. */
+    Attempt end() {
         while (true) {
             long leftMs = remainingMs();
             Ended ended = attempt();
@@ -98,7 +129,7 @@ final class Call {
                 patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS + sender.requestBytes() / SLOWEST_BYTES_PER_MS);
             }
             if (!failure.code().isWorthRetrying() || !backOff(failure.code(), minRetryMsAfter(ended.attempt()))) {
-                throw exception(failure);
+                return failure;
             }
         }
     }
@@ -146,10 +177,11 @@ final class Call {
             }
             default -> nodes.served(node);
         }
-        inDoubt |= refused.code() == Code.OUTCOME_UNKNOWN || refused.maybeResent();
+        inDoubt |= refused.code() == Code.OUTCOME_UNKNOWN;
+        unsettled |= refused.proxied() && idempotencyKey != null;
         if (refused.token() != null) {
             // The update is in the log under its key, so this is what became of every attempt.
-            inDoubt = false;
+            settle();
             sender.heard(node.address, refused.token());
         }
         return refused;
@@ -162,10 +194,15 @@ final class Call {
                 lost.timedOut() ? Code.DEADLINE : Code.UNAVAILABLE,
                 node.address.url() + ": " + lost.message(),
                 null,
+                0,
                 false);
     }
 
     private long minRetryMsAfter(Attempt last) {
+        if (unsettled) {
+            // The last refusal must leave time to settle it.
+            return 2 * minBusyRetryMs;
+        }
         boolean busy = last instanceof Attempt.Refused refused
                 && (refused.code() == Code.OVERLOADED || refused.code() == Code.DEADLINE);
         return busy && idempotencyKey != null && !inDoubt ? minBusyRetryMs : MIN_RETRY_MS;
@@ -202,16 +239,16 @@ final class Call {
         return flight.await(patient ? Long.MAX_VALUE : remainingMs());
     }
 
-    private long remainingMs() {
+    long remainingMs() {
         return TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
     }
 
     private CallException exception(Attempt.Refused last) {
         CallException plain = new CallException(last.code(), last.message(), idempotencyKey, null);
-        if (idempotencyKey == null || !inDoubt || last.code() == Code.OUTCOME_UNKNOWN) {
+        if (idempotencyKey == null || !(inDoubt || unsettled) || last.code() == Code.OUTCOME_UNKNOWN) {
             return plain;
         }
-        String doubt = last.maybeResent() ? "the gateway made several attempts" : "an attempt may have taken effect";
+        String doubt = inDoubt ? "an attempt may have taken effect" : "a proxy may have made several attempts";
         String reason = doubt + ", and the last one ended in " + plain.getMessage();
         return new CallException(Code.OUTCOME_UNKNOWN, reason, idempotencyKey, plain);
     }

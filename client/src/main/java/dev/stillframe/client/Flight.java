@@ -2,8 +2,9 @@ package dev.stillframe.client;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.net.http.HttpHeaders;
+import java.net.URI;
 import java.net.http.HttpResponse;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -16,8 +17,8 @@ final class Flight {
     /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
     private static final String VERDICT = "Stillframe-Verdict";
 
-    /** A gateway's list of the status of each try. */
-    private static final String TRIES = "Stillframe-Tries";
+    /** A node names its own URL in this on every refusal. It is for one hop, so a proxy drops it. */
+    private static final String KEEP_ALIVE = "Keep-Alive";
 
     private final CompletableFuture<HttpResponse<String>> response;
     private final GatedBody body;
@@ -106,13 +107,17 @@ final class Flight {
             if (response.statusCode() == 200 && answers && token != null) {
                 return new Attempt.Answered(token, tree, response.body());
             }
+            if (response.statusCode() == 200 && !tree.path("ran").asBoolean(true)) {
+                return Attempt.Refused.NOT_RUN;
+            }
             if (response.headers().firstValue(VERDICT).isPresent()
                     && error.path("code").isTextual()) {
                 return new Attempt.Refused(
                         Code.of(error.path("code").asText()),
                         error.path("message").asText(),
                         token,
-                        mayHaveBeenResent(response.headers()));
+                        response.statusCode(),
+                        !isDirect(response));
             }
             return foreign(response);
         } catch (JsonProcessingException | NumberFormatException e) {
@@ -120,8 +125,18 @@ final class Flight {
         }
     }
 
-    private static boolean mayHaveBeenResent(HttpHeaders headers) {
-        return !String.join(",", headers.allValues(TRIES)).matches("(\\d{3})?");
+    /** A proxy that passes on every header still has another address than the node's. */
+    private static boolean isDirect(HttpResponse<String> response) {
+        URI asked = response.uri();
+        String host = asked.getHost().toLowerCase(Locale.ROOT);
+        int port = asked.getPort() >= 0 ? asked.getPort() : asked.getScheme().equals("https") ? 443 : 80;
+        String own = "node=\"" + asked.getScheme() + "://" + host + ":" + port + "\"";
+        return response.headers().allValues(KEEP_ALIVE).stream()
+                .anyMatch(named -> byNumber(named.toLowerCase(Locale.ROOT)).equals(byNumber(own)));
+    }
+
+    private static String byNumber(String url) {
+        return url.replace("//localhost:", "//127.0.0.1:");
     }
 
     private static @Nullable Token tokenOf(JsonNode tree) {

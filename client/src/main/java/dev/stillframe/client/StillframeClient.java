@@ -35,6 +35,7 @@ public final class StillframeClient implements AutoCloseable {
     private final Pace pace = new Pace(System::nanoTime);
     private final @Nullable Discovery discovery;
     private final Transport transport;
+    private final Settlement settlement;
     private final UnderWay underWay = new UnderWay();
     private final @Nullable String key;
     private @Nullable Token token;
@@ -43,6 +44,7 @@ public final class StillframeClient implements AutoCloseable {
         this.nodes = new Nodes(from.urls, ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE), System::nanoTime);
         this.transport = new Transport(from.tls);
         this.key = from.key;
+        this.settlement = new Settlement(nodes, key != null);
         this.discovery = from.discovers
                 ? new Discovery(nodes, node -> transport.get(aimed(authorized(), node, "/v1/nodes")))
                 : null;
@@ -151,13 +153,38 @@ public final class StillframeClient implements AutoCloseable {
 
     private Attempt.Answered call(
             boolean update, String service, String method, @Nullable Object argument, Options options) {
-        String path = (update ? "/v1/update/" : "/v1/read/") + escape(service) + "/" + escape(method);
-        String idempotencyKey = update
-                ? Objects.requireNonNullElseGet(
-                        options.idempotencyKey(), () -> UUID.randomUUID().toString())
-                : null;
-        Call.Sender sender = sender(head(options, idempotencyKey), path, Json.write(argument));
-        return underWay.during(new Call(nodes, pace, sender, idempotencyKey, options.deadline())::run);
+        String target = escape(service) + "/" + escape(method);
+        byte[] body = Json.write(argument);
+        if (!update) {
+            HttpRequest.Builder head = withOptions(posting(), options)
+                    .header(
+                            "Stillframe-Consistency",
+                            options.consistency().name().toLowerCase(Locale.ROOT));
+            Call.Sender read = sender(head, "/v1/read/" + target, body);
+            return underWay.during(new Call(nodes, pace, read, null, options.deadline())::run);
+        }
+        String idempotencyKey = Objects.requireNonNullElseGet(
+                options.idempotencyKey(), () -> UUID.randomUUID().toString());
+        HttpRequest.Builder named = posting()
+                .header(
+                        "Idempotency-Key",
+                        ALTERED_IN_A_HEADER.matcher(idempotencyKey).replaceAll(part -> escape(part.group())))
+                .header(
+                        "Stillframe-Call",
+                        Long.toHexString(ThreadLocalRandom.current().nextLong()));
+        Call.Sender tries = sender(withOptions(named.copy(), options), "/v1/update/" + target, body);
+        var call = new Call(nodes, pace, tries, idempotencyKey, options.deadline());
+        return underWay.during(() -> settlement.run(call, service, new Settlement.Requests() {
+            @Override
+            public Call.Sender check() {
+                return sender(authorized(), "/v1/settle/" + target, null);
+            }
+
+            @Override
+            public Call.Sender settle(boolean withArgument) {
+                return sender(named, "/v1/settle/" + target, withArgument ? body : new byte[0]);
+            }
+        }));
     }
 
     private Call.Sender sender(HttpRequest.Builder head, String path, byte @Nullable [] body) {
@@ -204,16 +231,12 @@ public final class StillframeClient implements AutoCloseable {
                 : HttpRequest.newBuilder().header("Authorization", "Bearer " + key);
     }
 
-    private HttpRequest.Builder head(Options options, @Nullable String idempotencyKey) {
-        HttpRequest.Builder head = authorized().header("Content-Type", "application/json");
+    private HttpRequest.Builder posting() {
+        return authorized().header("Content-Type", "application/json");
+    }
+
+    private HttpRequest.Builder withOptions(HttpRequest.Builder head, Options options) {
         token().ifPresent(seen -> head.header("Stillframe-Token", seen.text()));
-        if (idempotencyKey != null) {
-            head.header(
-                    "Idempotency-Key",
-                    ALTERED_IN_A_HEADER.matcher(idempotencyKey).replaceAll(part -> escape(part.group())));
-        } else {
-            head.header("Stillframe-Consistency", options.consistency().name().toLowerCase(Locale.ROOT));
-        }
         if (options.proof()) {
             head.header("Stillframe-Proof", "true");
         }

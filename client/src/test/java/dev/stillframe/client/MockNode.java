@@ -16,6 +16,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A node on loopback that follows a script, and repeats its last step. */
 final class MockNode implements AutoCloseable {
@@ -42,6 +43,14 @@ final class MockNode implements AutoCloseable {
     /** What it says of the cluster's nodes. */
     volatile String nodes = "[]";
 
+    /** Whether it names itself, as a node does and a proxy does not. */
+    volatile boolean direct = true;
+
+    /** What it says when a client checks its key. */
+    volatile Step check = reply(200, "{\"ok\":true}");
+
+    final AtomicInteger checks = new AtomicInteger();
+
     private final HttpServer server;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -55,6 +64,15 @@ final class MockNode implements AutoCloseable {
                 if (exchange.getRequestURI().getPath().endsWith("/v1/nodes")) {
                     reply(200, "{\"nodes\":" + nodes + "}").run(exchange);
                     return;
+                }
+                if (exchange.getRequestMethod().equals("GET")
+                        && exchange.getRequestURI().getPath().contains("/v1/settle/")) {
+                    checks.incrementAndGet();
+                    check.run(exchange);
+                    return;
+                }
+                if (direct) {
+                    exchange.getResponseHeaders().add("Keep-Alive", "node=\"" + url() + "\"");
                 }
                 seen.add(new Seen(exchange.getRequestURI().toString(), exchange.getRequestHeaders(), body));
                 script[Math.min(seen.size(), script.length) - 1].run(exchange);
@@ -121,18 +139,24 @@ final class MockNode implements AutoCloseable {
     }
 
     static Step refuse(String code, String message) {
-        return verdict("{\"error\":{\"code\":\"" + code + "\",\"message\":\"" + message + "\"}}");
+        return refuse(503, code, message);
+    }
+
+    static Step refuse(int status, String code, String message) {
+        return verdict(status, "{\"error\":{\"code\":\"" + code + "\",\"message\":\"" + message + "\"}}");
     }
 
     static Step reject(long frame) {
-        return verdict("{\"error\":{\"code\":\"rejected\",\"message\":\"taken\"},\"frame\":\"%d\",\"token\":\"t%d\"}"
-                .formatted(frame, frame));
+        return verdict(
+                422,
+                "{\"error\":{\"code\":\"rejected\",\"message\":\"taken\"},\"frame\":\"%d\",\"token\":\"t%d\"}"
+                        .formatted(frame, frame));
     }
 
-    private static Step verdict(String body) {
+    private static Step verdict(int status, String body) {
         return exchange -> {
             exchange.getResponseHeaders().add("Stillframe-Verdict", "true");
-            reply(503, body).run(exchange);
+            reply(status, body).run(exchange);
         };
     }
 

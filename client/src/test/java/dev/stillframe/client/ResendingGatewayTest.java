@@ -1,70 +1,145 @@
 package dev.stillframe.client;
 
+import static dev.stillframe.client.MockNode.answer;
+import static dev.stillframe.client.MockNode.refuse;
+import static dev.stillframe.client.MockNode.reject;
+import static dev.stillframe.client.MockNode.reply;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.stillframe.client.MockNode.Seen;
 import dev.stillframe.client.MockNode.Step;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
-import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
+/** A refusal that may have come through a proxy is reported only once it is settled. */
+@SuppressWarnings("NullAway.Init")
 class ResendingGatewayTest {
-    @Test
-    void aRefusalThatMayBeOfASecondTryLeavesAnUpdateInDoubt() throws IOException {
-        for (String[] tries : new String[][] {{"502, 401"}, {"502", "401"}}) {
-            CallException failure = failure(ResendingGatewayTest::update, MockNode.refuse("unauthorized"), tries);
+    private static final Step NOT_RUN = reply(200, "{\"ran\":false}");
+    private static final Step BAD = refuse(400, "bad_request", "no such field");
+    private static final Step DENIED = refuse(401, "unauthorized", "no such key");
 
-            assertThat(failure.code()).isEqualTo(Code.OUTCOME_UNKNOWN);
-            assertThat(failure.getCause()).hasMessageContaining("unauthorized");
-        }
-    }
+    private MockNode proxy;
+    private StillframeClient client;
 
-    /** The mock's server adds a {@code Date}, as a proxy does. That is no sign of a second try. */
-    @Test
-    void aGatewayThatListsNoTriesHidesNoRefusal() throws IOException {
-        for (Code code : List.of(Code.BAD_REQUEST, Code.NOT_FOUND, Code.UNAUTHORIZED)) {
-            assertThat(failure(
-                                    ResendingGatewayTest::update,
-                                    MockNode.refuse(code.name().toLowerCase(Locale.ROOT)))
-                            .code())
-                    .isEqualTo(code);
-        }
+    @AfterEach
+    void close() {
+        client.close();
+        proxy.close();
     }
 
     @Test
-    void anOnlyTryAServicesRefusalAndAReadAreCertain() throws IOException {
-        assertThat(failure(ResendingGatewayTest::update, MockNode.refuse("unauthorized"), "401")
-                        .code())
-                .isEqualTo(Code.UNAUTHORIZED);
-        assertThat(failure(ResendingGatewayTest::update, MockNode.reject(5), "502, 422")
-                        .code())
-                .isEqualTo(Code.REJECTED);
-        assertThat(failure(
-                                client -> client.read("kv", "get", 1, Integer.class),
-                                MockNode.refuse("not_found"),
-                                "502, 404")
-                        .code())
-                .isEqualTo(Code.NOT_FOUND);
+    void aSettledRefusalIsReportedAndTheSameKeyThenMakesAnotherCall() throws IOException {
+        start(true, BAD, NOT_RUN, answer(7, "1"));
+        client.observe(new Token(1, "t1"));
+        assertThat(update()).isEqualTo("bad_request");
+        assertThat(update()).isEqualTo("1");
+
+        assertThat(proxy.seen)
+                .map(Seen::path)
+                .containsExactly("/v1/update/kv/add", "/v1/settle/kv/add", "/v1/update/kv/add");
+        assertThat(proxy.seen).map(Seen::body).containsOnly("5");
+        assertThat(headers("Idempotency-Key")).containsOnly("k");
+        assertThat(headers("Stillframe-Token")).containsExactly("t1", null, "t1");
+        List<String> calls = headers("Stillframe-Call");
+        assertThat(calls.getFirst()).isEqualTo(calls.get(1)).isNotEqualTo(calls.getLast());
+        assertThat(proxy.checks).hasValue(1);
     }
 
-    private static void update(StillframeClient client) {
-        client.update("kv", "add", 1, Integer.class);
+    @Test
+    void whatAnEarlierTryDidIsTheOutcome() throws IOException {
+        start(true, DENIED, answer(7, "1"), BAD, reject(8));
+        assertThat(List.of(update(), update())).containsExactly("1", "rejected");
+        assertThat(client.token()).map(Token::frame).hasValue(8L);
     }
 
-    private static CallException failure(Consumer<StillframeClient> call, Step refusal, String... tries)
-            throws IOException {
-        Step passedOn = exchange -> {
-            for (String each : tries) {
-                exchange.getResponseHeaders().add("Stillframe-Tries", each);
-            }
-            refusal.run(exchange);
+    @Test
+    void aRefusalThatCannotBeSettledIsInDoubt() throws IOException {
+        start(true, BAD, reply(502, "<html>"), refuse("unavailable"));
+        assertThat(update()).isEqualTo("outcome_unknown");
+    }
+
+    @Test
+    void aRefusalForOverloadLeavesTimeToSettleIt() throws IOException {
+        start(
+                true,
+                exchange -> (exchange.getRequestURI().getPath().contains("settle") ? NOT_RUN : refuse("overloaded"))
+                        .run(exchange));
+        assertThat(update()).isEqualTo("overloaded");
+        assertThat(proxy.seen)
+                .filteredOn(seen -> seen.path().contains("settle"))
+                .hasSize(1);
+    }
+
+    @Test
+    void aWrongKeyIsFoundBeforeAnyUpdateIsSent() throws IOException {
+        start(true, DENIED);
+        assertThat(update()).isEqualTo("outcome_unknown");
+        proxy.check = DENIED;
+        assertThat(List.of(update(), update())).containsOnly("unauthorized");
+        assertThat(proxy.seen).hasSize(2);
+    }
+
+    @Test
+    void aProxyThatTakesNoCheckStopsNoUpdate() throws IOException {
+        start(true, answer(7, "1"));
+        proxy.check = reply(405, "<html>");
+        assertThat(update()).isEqualTo("1");
+    }
+
+    @Test
+    void whatEveryNodeRefusesAlikeStaysClear() throws IOException {
+        start(false, DENIED, DENIED, BAD);
+        assertThat(List.of(update(), update())).containsExactly("unauthorized", "bad_request");
+        assertThat(proxy.checks).hasValue(0);
+    }
+
+    @Test
+    void anArgumentThatIsTooLargeIsSettledWithoutIt() throws IOException {
+        start(true, refuse(413, "bad_request", "too large"), NOT_RUN);
+        assertThat(update()).isEqualTo("bad_request");
+        assertThat(proxy.seen).map(Seen::body).containsExactly("5", "");
+    }
+
+    @Test
+    void aServicesRefusalAndANodesOwnNeedNoSettling() throws IOException {
+        start(true, reject(5), BAD);
+        assertThat(update()).isEqualTo("rejected");
+        proxy.direct = true;
+        assertThat(update()).isEqualTo("bad_request");
+        assertThat(proxy.seen).hasSize(2);
+    }
+
+    @Test
+    void aProxyThatPassesOnTheNodesNameIsNotTakenForIt() throws IOException {
+        Step named = exchange -> {
+            exchange.getResponseHeaders().add("Keep-Alive", "node=\"http://127.0.0.1:7000\"");
+            BAD.run(exchange);
         };
-        try (var gateway = new MockNode(HttpServer.create(), passedOn);
-                var client = StillframeClient.builder(gateway.url()).build()) {
-            return catchThrowableOfType(CallException.class, () -> call.accept(client));
+        start(true, named, answer(7, "1"));
+        assertThat(update()).isEqualTo("1");
+    }
+
+    private void start(boolean withKey, Step... script) throws IOException {
+        proxy = new MockNode(HttpServer.create(), script);
+        proxy.direct = false;
+        StillframeClient.Builder builder = StillframeClient.builder(proxy.url());
+        client = (withKey ? builder.key("secret") : builder).build();
+    }
+
+    private String update() {
+        Options options = Options.DEFAULT.withIdempotencyKey("k").withDeadline(Duration.ofSeconds(2));
+        try {
+            return "" + client.update("kv", "add", 5, Integer.class, options).result();
+        } catch (CallException e) {
+            return e.code().label();
         }
+    }
+
+    private List<String> headers(String name) {
+        return proxy.seen.stream().map(seen -> seen.header(name)).toList();
     }
 }

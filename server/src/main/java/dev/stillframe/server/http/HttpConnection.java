@@ -278,7 +278,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             exchange.makeLast();
             takesRequests = false;
         }
-        ByteBuf bytes = reply.encode(channel.alloc(), exchange.wantsBody(), exchange.connectionHeader());
+        String hop =
+                reply.status() < 400 ? exchange.connectionHeader() : exchange.connectionHeader() + server.nameHeader();
+        ByteBuf bytes = reply.encode(channel.alloc(), exchange.wantsBody(), hop);
         unsentReplies++;
         channel.write(bytes).addListener(_ -> {
             unsentReplies--;

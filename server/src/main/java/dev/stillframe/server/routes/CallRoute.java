@@ -33,6 +33,7 @@ final class CallRoute {
     private static final AsciiString PROOF = AsciiString.cached("Stillframe-Proof");
     private static final AsciiString TRACE = AsciiString.cached("Stillframe-Trace");
     private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
+    private static final AsciiString CALL = AsciiString.cached("Stillframe-Call");
     private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
 
     /** Made once, since an overloaded node sends little else. */
@@ -57,8 +58,17 @@ final class CallRoute {
         this.bodyLimit = limits.describe(Limit.VALUE_BYTES);
     }
 
+    /** What a request asks for. A check is answered as soon as the key is known to have the right to the update. */
+    enum Kind {
+        READ,
+        UPDATE,
+        SETTLE,
+        CHECK
+    }
+
     /** {@code target} is the end of the path: the service, a slash and the method. */
-    Route route(boolean update, String target, HttpHeaders headers, ClientKey caller) {
+    Route route(Kind kind, String target, HttpHeaders headers, ClientKey caller) {
+        boolean update = kind != Kind.READ;
         int slash = target.indexOf('/');
         if (slash <= 0 || slash == target.length() - 1 || target.indexOf('/', slash + 1) >= 0) {
             throw new Refusal(Code.NOT_FOUND, "a call's path is /v1/read/SERVICE/METHOD or /v1/update/SERVICE/METHOD");
@@ -69,6 +79,7 @@ final class CallRoute {
         int deadlineMs = deadlineMs(single(headers, DEADLINE));
         Consistency consistency = consistency(single(headers, CONSISTENCY));
         String key = update ? single(headers, IDEMPOTENCY_KEY) : null;
+        String callId = update ? single(headers, CALL) : null;
         boolean proof = flag(headers, PROOF);
         boolean trace = flag(headers, TRACE);
         authorize(caller, update, proof, trace);
@@ -87,14 +98,18 @@ final class CallRoute {
                     trace,
                     caller.name(),
                     caller.admin(),
-                    context == null ? null : context.header());
+                    context == null ? null : context.header(),
+                    callId,
+                    kind == Kind.SETTLE);
+            Runnable allowed =
+                    kind == Kind.CHECK ? () -> done.accept(Reply.OK) : () -> submit(request, caller, context, done);
             if (caller.mayCall(service)) {
-                submit(request, caller, context, done);
+                allowed.run();
             } else {
                 crossing.<Optional<Reply>>ask(
                         answer -> replica.run(it ->
                                 answer.accept(Optional.ofNullable(Access.refusalOf(caller, service, it::catalog)))),
-                        refusal -> refusal.ifPresentOrElse(done, () -> submit(request, caller, context, done)));
+                        refusal -> refusal.ifPresentOrElse(done, allowed));
             }
         });
     }

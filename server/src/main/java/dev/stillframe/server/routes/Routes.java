@@ -10,6 +10,7 @@ import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
 import dev.stillframe.server.lane.HttpLane;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.function.Function;
 
@@ -17,6 +18,7 @@ import java.util.function.Function;
 public final class Routes implements Function<HttpRequest, Route> {
     private static final String READ = "/v1/read/";
     private static final String UPDATE = "/v1/update/";
+    private static final String SETTLE = "/v1/settle/";
     private static final String CONSOLE = "/console/";
 
     /** Updates mostly wait for their block, and a node has room for eight times as many. */
@@ -49,13 +51,29 @@ public final class Routes implements Function<HttpRequest, Route> {
         boolean update = path.startsWith(UPDATE);
         if (update || path.startsWith(READ)) {
             String target = path.substring((update ? UPDATE : READ).length());
-            Route call = calls.route(update, target, head.headers(), access.caller(head.headers()));
+            Route call = calls.route(
+                    update ? CallRoute.Kind.UPDATE : CallRoute.Kind.READ,
+                    target,
+                    head.headers(),
+                    access.caller(head.headers()));
             return post(head, update ? call.withSideBySide(UPDATES_SIDE_BY_SIDE) : call.asRead());
+        }
+        if (path.startsWith(SETTLE)) {
+            return settle(path.substring(SETTLE.length()), head);
         }
         if (path.equals("/v1/health")) {
             return get(head, (_, done) -> done.accept(health.reply()));
         }
         return crossing.onReplica(report(path, head));
+    }
+
+    private Route settle(String target, HttpRequest head) {
+        ClientKey caller = access.caller(head.headers());
+        if (head.method().equals(HttpMethod.GET)) {
+            return calls.route(CallRoute.Kind.CHECK, target, head.headers(), caller);
+        }
+        Route settle = calls.route(CallRoute.Kind.SETTLE, target, head.headers(), caller);
+        return post(head, settle.withSideBySide(UPDATES_SIDE_BY_SIDE));
     }
 
     private Route report(String path, HttpRequest head) {

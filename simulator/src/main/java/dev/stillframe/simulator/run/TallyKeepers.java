@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 
 /**
  * A client for each owner of a {@link Tally}. It repeats each update until that is acknowledged, so it always knows its rows,
- * and holds every read to them.
+ * and holds every read to them. One in four is behind a {@link ResendingProxy}.
  */
 final class TallyKeepers {
     private static final int OWNERS = 16;
@@ -37,6 +37,7 @@ final class TallyKeepers {
     private final int[] echoes = new int[OWNERS];
     private final String[] tokens = new String[OWNERS];
     private final long gapMicros;
+    private final ResendingProxy proxy;
     private int busy;
     private boolean stopped;
 
@@ -46,6 +47,7 @@ final class TallyKeepers {
         this.dice = dice;
         this.violations = violations;
         this.gapMicros = dice.duration(40, 600);
+        this.proxy = new ResendingProxy(cluster, coverage, dice.split());
     }
 
     void start() {
@@ -75,14 +77,20 @@ final class TallyKeepers {
 
     private void count(int owner) {
         String key = owner + "/" + counts[owner];
-        send(Request.update("tally", "count", argument(owner), key), answer -> {
+        Request update = Request.update("tally", "count", argument(owner), key);
+        Consumer<JsonNode> counted = answer -> {
             if (answer.path("result").asInt() != ++counts[owner]) {
                 broke("update " + counts[owner] + " of owner " + owner + " got " + answer);
             }
             coverage.add("tallies_counted", 1);
             tokens[owner] = answer.path("token").asText();
             inspect(owner);
-        });
+        };
+        if (owner % 4 == 2) {
+            proxy.update(update, answer -> counted.accept(Json.parse(answer.json())));
+        } else {
+            send(update, counted);
+        }
     }
 
     private void inspect(int owner) {

@@ -29,6 +29,7 @@ class ScriptedBugsTest {
                     LegacyBugs.ALL,
                     MessageBugs.ALL,
                     ReadBugs.ALL,
+                    SettlementBugs.ALL,
                     ShardBugs.ALL,
                     UpdateBugs.ALL)
             .flatMap(List::stream)

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param caller the name of the client's key
  * @param admin whether the caller may call methods that are exposed to the admin only
  * @param traceparent the W3C trace context that its trace should name
+ * @param callId what the client calls this one call of a keyed update, however many tries it or a proxy makes of it
+ * @param settles whether it runs nothing, and only asks for the reply to that call, or else bars its tries
  */
 public record Request(
         boolean update,
@@ -28,7 +30,9 @@ public record Request(
         boolean trace,
         String caller,
         boolean admin,
-        @Nullable String traceparent) {
+        @Nullable String traceparent,
+        @Nullable String callId,
+        boolean settles) {
 
     public static final String ANONYMOUS = "anonymous";
 
@@ -59,7 +63,9 @@ public record Request(
                 trace,
                 caller,
                 admin,
-                null);
+                null,
+                null,
+                false);
     }
 
     /** A read with every default. */
@@ -99,7 +105,9 @@ public record Request(
                 in.bool(),
                 in.string(),
                 in.bool(),
-                in.optionalString());
+                in.optionalString(),
+                in.optionalString(),
+                in.bool());
     }
 
     public void write(Encoder out) {
@@ -115,7 +123,9 @@ public record Request(
                 .bool(trace)
                 .string(caller)
                 .bool(admin)
-                .optionalString(traceparent);
+                .optionalString(traceparent)
+                .optionalString(callId)
+                .bool(settles);
     }
 
     /** The time allowed, in microseconds. A client cannot know the cluster's limit, so it may ask for more. */
@@ -137,12 +147,26 @@ public record Request(
 
     /** The same call, addressed to one shard. */
     public Request to(String shard) {
+        return copy(shard, null, callId, settles);
+    }
+
+    /** The same update, as a try of a call with this id. */
+    public Request asTryOf(@Nullable String id) {
+        return copy(service, token, id, false);
+    }
+
+    /** What settles the call of which this is a try. */
+    public Request settling() {
+        return copy(service, null, callId, true);
+    }
+
+    private Request copy(String shard, @Nullable String seen, @Nullable String id, boolean settling) {
         return new Request(
                 update,
                 shard,
                 method,
                 argument,
-                null,
+                seen,
                 deadlineMs,
                 consistency,
                 idempotencyKey,
@@ -150,6 +174,8 @@ public record Request(
                 trace,
                 caller,
                 admin,
-                traceparent);
+                traceparent,
+                id,
+                settling);
     }
 }

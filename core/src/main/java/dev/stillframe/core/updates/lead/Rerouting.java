@@ -108,7 +108,8 @@ public final class Rerouting {
             search.outcome = NOT_FOUND;
             return search;
         }
-        var command = new Command.Recall(byKey, layoutOf(cut.run().catalog(), byKey.service()));
+        var command = new Command.Recall(
+                byKey.asTryOf(byKey.callId()), Recall.layoutOf(cut.run().catalog(), byKey.service()));
         cut.afterRun(() -> new Recall(
                         submissions,
                         command,
@@ -118,16 +119,6 @@ public final class Rerouting {
                         response -> search.outcome = response)
                 .ask(List.copyOf(groups)));
         return search;
-    }
-
-    /** Equal in two groups only if they run one release, and agree where a service's shards, and so its receipts, are. */
-    public static String layoutOf(Catalog catalog, String service) {
-        List<Shard> shards = catalog.service(service);
-        return shards == null
-                ? ""
-                : shards.getFirst().placement().release().version()
-                        + " " + catalog.homes().generationOf(service)
-                        + shards.stream().map(Shard::group).toList();
     }
 
     /** Those that may pick another shard for a call. */

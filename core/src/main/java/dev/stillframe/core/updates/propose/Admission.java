@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.Job;
 import java.util.HashSet;
@@ -53,7 +54,11 @@ final class Admission {
     /** Each holds a client's connection, and a node may have only 2,048. */
     private static final int MOST_WAITING_LONG = 512;
 
+    /** A settlement makes a refusal certain and runs no method, so this many a second get in while updates do not. */
+    private static final int SETTLEMENTS_PER_SECOND = 2_000;
+
     private final Node node;
+    private final Ration settlements;
     private final JobQueue updates;
 
     /** Since when each block has left too many updates over, or 0. */
@@ -79,10 +84,15 @@ final class Admission {
     Admission(Node node, JobQueue updates) {
         this.node = node;
         this.updates = updates;
+        this.settlements = new Ration(SETTLEMENTS_PER_SECOND, 1_000_000, node.now());
     }
 
     /** Whether an update that arrives now is one too many. */
-    boolean isShut() {
+    boolean isShutTo(Request update) {
+        return isShut() && !(update.settles() && settlements.take(1, node.now()));
+    }
+
+    private boolean isShut() {
         return overrunSince != 0 && (node.load().isSaturated() || node.now() - overrunSince >= OVERRUN_MICROS);
     }
 

@@ -15,6 +15,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.Bar;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.Receipt;
@@ -30,15 +31,21 @@ import dev.stillframe.core.updates.lead.Ticket;
 import dev.stillframe.core.updates.lead.UpdateAttempt;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Parsed;
+import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A client's update, from its arrival at the leader until it is in a block or refused. */
+/**
+ * A client's update, from its arrival at the leader until it is in a block or refused. A request that settles a call goes the same
+ * way, and so finds the same receipt or the same shard, but adds a {@link Bar} where a try would run.
+ */
 final class CallJob implements Job {
     private final LeaderContext leading;
     private final Node node;
     private final Admission admission;
+    private final Bars bars;
     private final Ticket ticket;
     private final long arrivedAt;
     private final boolean mayHaveRun;
@@ -65,10 +72,11 @@ final class CallJob implements Job {
     /** Its refusal, unless it turns out to have a receipt. */
     private @Nullable Failure shed;
 
-    CallJob(LeaderContext leading, Admission admission, Ticket ticket, Command.Call call) {
+    CallJob(LeaderContext leading, Admission admission, Bars bars, Ticket ticket, Command.Call call) {
         this.leading = leading;
         this.node = leading.node();
         this.admission = admission;
+        this.bars = bars;
         this.ticket = ticket;
         this.arrivedAt = node.now();
         this.request = call.request();
@@ -170,6 +178,12 @@ final class CallJob implements Job {
         if (receipt != null) {
             return replay(cut, receipt);
         }
+        return proceed(cut);
+    }
+
+    /** For a call that has no receipt here. */
+    private boolean proceed(BlockBuilder cut) throws Refusal {
+        String key = request.idempotencyKey();
         if (key == null && ticket.attempt().expires() <= cut.run().expiredUpTo() && mayHaveRun) {
             throw new Refusal(Replies.expired());
         }
@@ -181,7 +195,8 @@ final class CallJob implements Job {
         if (ticket.deadlineAt() <= node.now()) {
             throw late();
         }
-        if (shed != null) {
+        // To refuse a settlement would cost as much as to make it, unless it waits.
+        if (shed != null && (!request.settles() || waitedLong)) {
             throw new Refusal(shed);
         }
         if (cut.isPaused(request.service())) {
@@ -193,7 +208,10 @@ final class CallJob implements Job {
             refuseIfStopped(cut);
             return false;
         }
-        if (key != null) {
+        if (key != null && !request.settles()) {
+            if (bars.holds(cut, request, request.service())) {
+                throw new Refusal(Bar.REFUSAL);
+            }
             cut.keyRoom().checkBeforeRun(request.service());
         }
         Parsed call = parse(cut);
@@ -212,6 +230,9 @@ final class CallJob implements Job {
                 cut.reply(ticket, first);
                 return true;
             }
+        }
+        if (request.settles()) {
+            return bar(cut, makerOf(call));
         }
         refuseIfStopped(cut);
         UpdateAttempt.Ready ready = trial.attempt(cut, makerOf(call));
@@ -240,6 +261,18 @@ final class CallJob implements Job {
         if (cut.isStopped()) {
             throw new Refusal(FinalStop.refusalOf(node.group()));
         }
+    }
+
+    private boolean bar(BlockBuilder cut, Task.Maker maker) throws Refusal {
+        if (!cut.admits(maker.subject())) {
+            return false;
+        }
+        OptionalLong shardKeyHash = cut.guarded(
+                maker.subject(),
+                () -> maker.make(cut.run().catalog(), node.limits()).shardKeyHash());
+        bars.add(cut, request, List.of(request.service()), shardKeyHash);
+        cut.passBarrier(ticket);
+        return true;
     }
 
     private boolean isFromBeforeResharding(BlockBuilder cut) {
@@ -313,6 +346,10 @@ final class CallJob implements Job {
                 Receipt inherited = cut.findInherited(request.service(), key, own);
                 if (inherited != null) {
                     return replay(cut, inherited);
+                }
+                if (request.settles()) {
+                    // The other call's receipt keeps a try from running only until it expires.
+                    return proceed(cut);
                 }
                 throw new Refusal(
                         Code.BAD_REQUEST, "this idempotency key was used for another call of " + request.service());

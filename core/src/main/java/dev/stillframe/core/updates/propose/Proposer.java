@@ -114,6 +114,7 @@ public final class Proposer {
     private final JobQueue chores = new JobQueue(this::ended);
     private final JobQueue updates = new JobQueue(this::ended);
     private final Admission admission;
+    private final Bars bars;
 
     /** Updates that are likely to call reads, and came after the last cut but before its seal. */
     private final ArrayDeque<CallJob> early = new ArrayDeque<>();
@@ -156,6 +157,7 @@ public final class Proposer {
         this.horizon = horizon;
         this.crowding = new Crowding(node, horizon);
         this.admission = new Admission(node, updates);
+        this.bars = new Bars(node);
         this.worker = parts.worker();
         Seals seals = new Seals(node, horizon, ledger.certified().stamp());
         this.hold = seals.hold();
@@ -224,8 +226,8 @@ public final class Proposer {
             }
             return;
         }
-        if (admission.isShut()
-                && forward.command() instanceof Command.Call
+        if (forward.command() instanceof Command.Call update
+                && admission.isShutTo(update.request())
                 && !leading.replies().mayHaveRun(ticket)) {
             leading.replies().refuse(ticket, Admission.TOO_MANY);
             return;
@@ -272,14 +274,15 @@ public final class Proposer {
     private Job jobFor(Ticket ticket) {
         return switch (ticket.forward().command()) {
             case Command.Call call -> {
-                var job = new CallJob(leading, admission, ticket, call);
+                var job = new CallJob(leading, admission, bars, ticket, call);
                 if (pipeline.tip().stamp() > ledger.certified().stamp()
+                        && !call.request().settles()
                         && replies().expectsReads(ticket)) {
                     early.add(job);
                 }
                 yield job;
             }
-            case Command.Recall recall -> new RecallJob(ticket, recall.request(), recall.layout());
+            case Command.Recall recall -> new RecallJob(node, bars, ticket, recall.request(), recall.layout());
             case Command.Install install ->
                 new DeployJob(leading, rereads, ticket, install.release(), install.erased(), install.jar());
             case Command.Activate activate ->

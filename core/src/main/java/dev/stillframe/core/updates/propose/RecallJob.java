@@ -1,25 +1,40 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.Bar;
 import dev.stillframe.core.updates.block.Fingerprint;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.block.Receipt;
 import dev.stillframe.core.updates.block.ReceiptTable;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
-import dev.stillframe.core.updates.lead.Rerouting;
 import dev.stillframe.core.updates.lead.Ticket;
+import dev.stillframe.core.updates.submit.Recall;
+import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
+import java.util.OptionalLong;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Looks in all of a service's shards here for the receipt of a keyed update that today's code refuses or reroutes. It runs nothing. */
-record RecallJob(Ticket ticket, Request request, @Nullable String layout) implements Job {
-    private static final Pattern SHARD_NUMBER = Pattern.compile("-\\d+$");
-
+/**
+ * Looks in all of a service's shards here for the receipt of a keyed update that today's code refuses or reroutes. It runs
+ * nothing. To settle such a call it bars it in each of them, since other code may yet send a try to any.
+ */
+record RecallJob(
+        Node node,
+        Bars bars,
+        Ticket ticket,
+        Request request,
+        @Nullable String layout) implements Job {
     /** The index of receipts belongs to the service worker. */
     @Override
     public boolean runsServiceCode() {
@@ -33,14 +48,26 @@ record RecallJob(Ticket ticket, Request request, @Nullable String layout) implem
 
     @Override
     public boolean attempt(BlockBuilder cut) {
-        if (layout != null && !layout.equals(Rerouting.layoutOf(cut.run().catalog(), request.service()))) {
-            cut.refuse(ticket, new Failure(Code.UNAVAILABLE, "the groups differ on " + request.service()));
+        try {
+            return advance(cut);
+        } catch (Refusal e) {
+            cut.refuse(ticket, e.failure());
             return true;
+        }
+    }
+
+    private boolean advance(BlockBuilder cut) throws Refusal {
+        Catalog catalog = cut.run().catalog();
+        if (layout != null && !layout.equals(Recall.layoutOf(catalog, Recall.serviceOf(catalog, request)))) {
+            throw new Refusal(Code.UNAVAILABLE, "the groups differ on " + request.service());
         }
         var key = new Identity.Key(Objects.requireNonNullElse(request.idempotencyKey(), ""));
         boolean alike = false;
-        for (ReceiptTable shelf : cut.shelves()) {
-            Receipt receipt = shelf.keyed() ? find(cut, shelf.shard(), key) : null;
+        // A shard's first receipt may be of this very block, and a shard that is gone may have left some.
+        SortedSet<String> shards = new TreeSet<>(shardsHere(catalog));
+        cut.shelves().stream().filter(ReceiptTable::keyed).forEach(shelf -> shards.add(shelf.shard()));
+        for (String shard : shards) {
+            Receipt receipt = find(cut, shard, key);
             if (receipt != null && receipt.fingerprint().wasTypedAs(request)) {
                 cut.replay(ticket, receipt);
                 return true;
@@ -55,10 +82,42 @@ record RecallJob(Ticket ticket, Request request, @Nullable String layout) implem
                             "a call of " + request.service() + "." + request.method()
                                     + " has run with this idempotency key, and today's code cannot tell whether its"
                                     + " argument was this one: repeat it exactly as it was first sent"));
-        } else {
+        } else if (!request.settles() || bar(cut)) {
             cut.passBarrier(ticket);
+        } else if (ticket.deadlineAt() > node.now()) {
+            return false;
+        } else {
+            throw new Refusal(Code.DEADLINE, "a shard of " + request.service() + " is being moved");
         }
         return true;
+    }
+
+    /** Returns false if it must wait, since a shard's last rows have been copied and a bar would stay behind. */
+    private boolean bar(BlockBuilder cut) throws Refusal {
+        Catalog catalog = cut.run().catalog();
+        List<String> shards = shardsHere(catalog);
+        Reshard reshard = cut.reshard();
+        if (shards.stream().anyMatch(shard -> cut.isPaused(shard) || (reshard != null && reshard.holds(shard)))) {
+            return false;
+        }
+        boolean deployed = catalog.service(Recall.serviceOf(catalog, request)) != null;
+        bars.add(cut, request, deployed ? shards : List.of(Bar.NO_SHARD), OptionalLong.empty());
+        return true;
+    }
+
+    private List<String> shardsHere(Catalog catalog) {
+        List<Shard> all = catalog.service(Recall.serviceOf(catalog, request));
+        return all == null
+                ? List.of()
+                : all.stream()
+                        .filter(shard -> shard.group() == node.group())
+                        .map(Shard::name)
+                        .toList();
+    }
+
+    /** Whether a leader asks, for a call that its own code would run. */
+    private boolean isRerouted() {
+        return layout != null && !request.settles();
     }
 
     /**
@@ -69,22 +128,20 @@ record RecallJob(Ticket ticket, Request request, @Nullable String layout) implem
         if (shard.equals(request.service()) || shard.equals(request.service() + "-0")) {
             return cut.findReceipt(shard, key);
         }
-        Receipt receipt = serviceOf(shard).equals(serviceOf(request.service())) ? cut.findReceipt(shard, key) : null;
-        return receipt != null && (layout != null || wentByShardKey(receipt, shard)) ? receipt : null;
+        Receipt receipt = Recall.withoutNumber(shard).equals(Recall.withoutNumber(request.service()))
+                ? cut.findReceipt(shard, key)
+                : null;
+        return receipt != null && (isRerouted() || wentByShardKey(receipt, shard)) ? receipt : null;
     }
 
     /** A receipt from before cluster version 3 does not say, but a call that names no shard has no other way there. */
     private boolean wentByShardKey(Receipt receipt, String shard) {
         return receipt.shardKeyHash().isPresent()
-                || (isOld(receipt.fingerprint()) && request.service().equals(serviceOf(shard)));
+                || (isOld(receipt.fingerprint()) && request.service().equals(Recall.withoutNumber(shard)));
     }
 
     private static boolean isOld(Fingerprint fingerprint) {
         return fingerprint.salt() == Fingerprint.UNSALTED;
-    }
-
-    private static String serviceOf(String name) {
-        return SHARD_NUMBER.matcher(name).replaceFirst("");
     }
 
     /** An old one keeps neither its caller nor its method. */

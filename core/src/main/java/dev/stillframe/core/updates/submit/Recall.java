@@ -12,6 +12,7 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * Today's code may refuse the retry of an update that an earlier version ran. So before an update with an idempotency key is
@@ -20,6 +21,8 @@ import java.util.function.Consumer;
 public final class Recall {
     /** Groups are asked together only as far as the copies of the argument fit in this. */
     private static final int MOST_BYTES_AT_ONCE = 64 << 10;
+
+    private static final Pattern SHARD_NUMBER = Pattern.compile("-\\d+$");
 
     private final Submissions submissions;
     private final Command.Recall command;
@@ -61,6 +64,28 @@ public final class Recall {
         return shards == null
                 ? node.topology().groupNumbers()
                 : shards.stream().map(Shard::group).distinct().toList();
+    }
+
+    /** Equal in two groups only if they run one release, and agree where a service's shards, and so its receipts, are. */
+    public static String layoutOf(Catalog catalog, String service) {
+        List<Shard> shards = catalog.service(service);
+        return shards == null
+                ? ""
+                : shards.getFirst().placement().release().version()
+                        + " " + catalog.homes().generationOf(service)
+                        + shards.stream().map(Shard::group).toList();
+    }
+
+    /** The service that a call means, also by the name of a shard that it does not have now. */
+    public static String serviceOf(Catalog catalog, Request request) {
+        String name = catalog.serviceNameOf(request.service());
+        return catalog.service(name) == null && catalog.service(withoutNumber(name)) != null
+                ? withoutNumber(name)
+                : name;
+    }
+
+    public static String withoutNumber(String shard) {
+        return SHARD_NUMBER.matcher(shard).replaceFirst("");
     }
 
     public void ask(List<Integer> groups) {

@@ -32,6 +32,9 @@ public final class Updates {
     /** A longer argument is not sent in both its forms, and its leader parses it again. */
     private static final int SENT_PARSED_BYTES = 4096;
 
+    /** A node that refuses updates takes one part in this many more, if they only settle those refusals. */
+    private static final int SETTLING_PARTS = 8;
+
     private static final int MOST_KEY_CHARS = 255;
     private static final long CATCH_UP_MICROS = 500_000;
 
@@ -77,9 +80,27 @@ public final class Updates {
             if (key != null && (key.isEmpty() || key.length() > MOST_KEY_CHARS)) {
                 throw new Refusal(Code.BAD_REQUEST, "an idempotency key has 1 to " + MOST_KEY_CHARS + " characters");
             }
+            if (request.callId() != null
+                    && (key == null
+                            || request.callId().isEmpty()
+                            || request.callId().length() > MOST_KEY_CHARS)) {
+                throw new Refusal(
+                        Code.BAD_REQUEST,
+                        "Stillframe-Call has 1 to " + MOST_KEY_CHARS + " characters, and needs an Idempotency-Key");
+            }
+            if (request.settles() && request.callId() == null) {
+                throw new Refusal(Code.BAD_REQUEST, "to settle a call, send its Idempotency-Key and Stillframe-Call");
+            }
             long after = tokens.frameOf(request.token());
             node.clock().hearToken(after);
-            Open update = new Open(request, after, node.now(), node.now() + request.allowedMicros(node.limits()), done);
+            Consumer<Response> reply = request.settles() ? response -> done.accept(Settlement.replyTo(response)) : done;
+            Open update =
+                    new Open(request, after, node.now(), node.now() + request.allowedMicros(node.limits()), reply);
+            if (request.settles() && request.argument().length == 0) {
+                // Its argument may have been too large to send, so nothing says which shard it was for.
+                recall(update, catalogs.newest(), Settlement.BARRED_EVERYWHERE);
+                return;
+            }
             if (parsed != null) {
                 forward(update, parsed);
                 return;
@@ -156,11 +177,17 @@ public final class Updates {
     }
 
     private void refuse(Open update, Catalog catalog, Failure failure) {
-        Request request = update.request();
-        if (!Recall.isDue(node, request, failure)) {
+        if (update.request().settles()) {
+            recall(update, catalog, Settlement.BARRED_EVERYWHERE);
+        } else if (Recall.isDue(node, update.request(), failure)) {
+            recall(update, catalog, failure);
+        } else {
             update.done().accept(failure);
-            return;
         }
+    }
+
+    private void recall(Open update, Catalog catalog, Failure failure) {
+        Request request = update.request();
         List<Integer> groups = Recall.groupsOf(node, catalog, request);
         try {
             for (int group : groups) {
@@ -170,14 +197,17 @@ public final class Updates {
             update.done().accept(e.failure());
             return;
         }
-        var command = new Command.Recall(request.to(request.service()), null);
+        // Groups that agree on the layout cannot let a shard slip between them, unasked and unbarred.
+        String layout = request.settles() ? Recall.layoutOf(catalog, Recall.serviceOf(catalog, request)) : null;
+        var command = new Command.Recall(request.to(request.service()), layout);
         new Recall(submissions, command, update.after(), update.deadlineAt(), failure, update.done()).ask(groups);
     }
 
     private void refuseUnlessRoom(int group, Request request) throws Refusal {
         int bytes = request.argument().length;
         refuseIf((bytes > SMALL_ARGUMENT_BYTES && !hasRoom(group, HeapBytes.of(bytes)))
-                || (submissions.count() >= mostOpen && submissions.count(group) >= mostOpen / 2));
+                || (submissions.count() >= mostOpen + (request.settles() ? mostOpen / SETTLING_PARTS : 0)
+                        && submissions.count(group) >= mostOpen / 2));
         // Each update that waits holds a connection, of which a node has no more than it has room for updates.
         long share = mostOpen / 2 / node.topology().groupNumbers().size();
         if (submissions.count(group) >= share && submissions.isStalled(group)) {

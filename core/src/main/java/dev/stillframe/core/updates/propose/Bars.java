@@ -1,0 +1,78 @@
+package dev.stillframe.core.updates.propose;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.Bar;
+import dev.stillframe.core.updates.block.Identity;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * A leader's part in settling a call: it looks for {@link Bar}s and adds them. A call has a receipt or a bar, and never both,
+ * since each is added only by a job that has just found neither in the same block. It belongs to whoever has the jobs.
+ */
+final class Bars {
+    /**
+     * Once keys fill half their room, bars get one part in this many of it in a key's lifetime. A full room refuses updates, and
+     * their bars would otherwise keep it full.
+     */
+    private static final int PARTS = 32;
+
+    private final Node node;
+    private final long roomBytes;
+    private final Ration ration;
+
+    /** The bars of the block at {@link #height}, which the index of receipts has only from the next on. */
+    private final Set<Identity.Key> newest = new HashSet<>();
+
+    private long height;
+
+    Bars(Node node) {
+        this.node = node;
+        this.roomBytes = node.settings().heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT);
+        this.ration = new Ration(roomBytes / PARTS / 2, node.limits().micros(Limit.IDEMPOTENCY_MS) / 2, node.now());
+    }
+
+    /** Whether a call may no longer run in a shard. */
+    boolean holds(BlockBuilder cut, Request call, String shard) {
+        if (call.callId() == null) {
+            return false;
+        }
+        Identity.Key bar = Bar.identityOf(call);
+        return (height == cut.run().height() && newest.contains(bar))
+                || cut.findReceipt(shard, bar) != null
+                || cut.findReceipt(Bar.NO_SHARD, bar) != null;
+    }
+
+    /** Bars a call in each of these shards, unless that has been done. */
+    void add(BlockBuilder cut, Request call, List<String> shards, OptionalLong shardKeyHash) throws Refusal {
+        Identity.Key bar = Bar.identityOf(call);
+        List<String> open = shards.stream()
+                .filter(shard -> cut.findReceipt(shard, bar) == null)
+                .toList();
+        if (!open.isEmpty() && !hasRoom(cut.run().keyBytes(), (long) open.size() * Bar.BYTES)) {
+            throw new Refusal(
+                    Code.OVERLOADED,
+                    Topology.groupName(node.group()) + " holds too many idempotency keys to settle this call ("
+                            + node.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT) + ")");
+        }
+        open.forEach(shard -> cut.add(Bar.itemFor(call, shard, shardKeyHash, node.group(), cut.run())));
+        if (height != cut.run().height()) {
+            height = cut.run().height();
+            newest.clear();
+        }
+        newest.add(bar);
+    }
+
+    private boolean hasRoom(long keyBytes, long moreBytes) {
+        return keyBytes + moreBytes <= roomBytes / 2
+                || (keyBytes + moreBytes <= roomBytes && ration.take(moreBytes, node.now()));
+    }
+}

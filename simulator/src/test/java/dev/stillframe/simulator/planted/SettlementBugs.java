@@ -1,0 +1,66 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** The scripted bugs in settling a call. */
+final class SettlementBugs {
+    static final List<ScriptedBug> ALL = List.of(
+            bug(
+                    "a shard's first receipt is missed",
+                    "propose/RecallJob",
+                    "new TreeSet<>(shardsHere(catalog))",
+                    "new TreeSet<>()",
+                    "aShardsFirstReceiptIsFoundInItsOwnBlock"),
+            bug(
+                    "a barred try runs",
+                    "propose/CallJob",
+                    "bars.holds(cut, request, request.service())",
+                    "false",
+                    "aCallThatRanGivesItsReplyAndOneThatDidNotIsBarred"),
+            bug(
+                    "a bar holds only from the next block",
+                    "propose/Bars",
+                    "newest.add(bar);",
+                    "",
+                    "aTryInTheSameBlockIsBarredOrAnswered"),
+            bug("a bar does not name its caller", "block/Bar", "+ call.caller()", "", "nobodyCanBarAnothersCall"),
+            bug(
+                    "a bar with no shard key has no heirs",
+                    "block/Bar",
+                    "shardKeyHash.isPresent() ?",
+                    "true ?",
+                    "aCallThatTodaysCodeRefusesStaysBarredUnderTomorrows"),
+            bug(
+                    "a new service has no bars",
+                    "propose/Bars",
+                    "|| cut.findReceipt(Bar.NO_SHARD, bar) != null",
+                    "",
+                    "soDoesACallOfAServiceThatIsNotDeployedYet"),
+            bug(
+                    "a paused shard takes a bar",
+                    "propose/RecallJob",
+                    "cut.isPaused(shard)",
+                    "false",
+                    "aShardThatMovesMeanwhileTakesItsBarsAlong"),
+            bug(
+                    "bars keep the room full",
+                    "propose/Bars",
+                    "&& ration.take(moreBytes, node.now())",
+                    "",
+                    "aFullRoomStillSettlesSomeCallsAndIsNotKeptFullByThem"),
+            bug(
+                    "a busy leader settles nothing",
+                    "propose/Admission",
+                    "update.settles() &&",
+                    "false &&",
+                    "aLeaderThatShedsUpdatesSettlesItsRefusals"));
+
+    private SettlementBugs() {}
+
+    private static ScriptedBug bug(String name, String file, String right, String wrong, String scenario) {
+        return new ScriptedBug(
+                new PlantedBug("Settling: " + name, "updates/" + file + ".java", right, wrong),
+                "SettlementTest",
+                scenario);
+    }
+}

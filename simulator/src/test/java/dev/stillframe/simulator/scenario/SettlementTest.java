@@ -1,0 +1,279 @@
+package dev.stillframe.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.updates.block.Bar;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.history.Json;
+import dev.stillframe.simulator.Machine;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Once a call is settled as not run, no try of it runs, whatever changes before the try arrives. */
+class SettlementTest {
+    private static final String NOT_RUN = "not run";
+    private static final String BARRED = "barred";
+    private static final int CALLS = 12;
+
+    private static final byte[] BY_USER = jar("", "add");
+
+    private Stage stage;
+
+    private static byte[] jar(String constructor, String method) {
+        return TestJars.compile("""
+                @Application(name = "shop", services = Till.class) class Shop {}
+                @Service(name = "till", shards = 2, reshardable = true) class Till {
+                    public record Sale(@ShardKey int user, int item) { %s }
+                    @Exposed public static long %s(Update cx, Sale sale) {
+                        if (sale.user() < 0) throw new Rejected("no");
+                        return cx.newId();
+                    }
+                    @Exposed public static int slow(Update cx, @ShardKey int user) {
+                        int sum = 0;
+                        for (int i = 0; i < 300_000; i++) sum += i;
+                        return sum;
+                    }
+                }
+                """.formatted(constructor, method));
+    }
+
+    @Test
+    void aCallThatRanGivesItsReplyAndOneThatDidNotIsBarred() {
+        stage = new Stage(BY_USER, 2);
+        String first = outcome(call(1));
+        assertThat(List.of(settle(call(1)), settle(call(1)))).containsOnly(first);
+        assertThat(List.of(outcome(call(-1)), settle(call(-1)))).containsOnly("rejected");
+
+        assertThat(List.of(settle(call(2)), settle(call(2)))).containsOnly(NOT_RUN);
+        stage.cluster.machines().forEach(Machine::kill);
+        stage.cluster.machines().forEach(Machine::start);
+        stage.cluster.awaitReady();
+        stage.runFor(120_000);
+        assertThat(outcome(call(2))).isEqualTo(BARRED);
+
+        String again = outcome(call(2).asTryOf("again"));
+        assertThat(again).containsOnlyDigits();
+        assertThat(List.of(outcome(call(2)), outcome(call(2).asTryOf("third")))).containsOnly(again);
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void aTryInTheSameBlockIsBarredOrAnswered() {
+        stage = new Stage(BY_USER, 1);
+        List<String> pairs = together(100, n -> n % 2 == 0 ? call(n / 2).settling() : call(n / 2));
+        for (int n = 0; n < pairs.size(); n += 2) {
+            assertThat(pairs.get(n + 1)).isEqualTo(pairs.get(n).replace(NOT_RUN, BARRED));
+        }
+        assertThat(pairs).contains(BARRED).anyMatch(each -> each.matches("\\d+"));
+    }
+
+    @Test
+    void aShardsFirstReceiptIsFoundInItsOwnBlock() {
+        for (int laterMs = 0; laterMs < 5; laterMs++) {
+            stage = new Stage(BY_USER, 1);
+            List<String> tried = new ArrayList<>();
+            stage.cluster.submit(0, call(1), response -> tried.add(outcomeOf(response)));
+            stage.runFor(laterMs);
+            String settled = settle(call("app", "add", "", "key 1"));
+            stage.runFor(100);
+            assertThat(settled).isEqualTo(tried.getFirst().equals(BARRED) ? NOT_RUN : "outcome_unknown");
+        }
+    }
+
+    @Test
+    void nobodyCanBarAnothersCall() {
+        stage = new Stage(BY_USER, 1);
+        assertThat(settle(call("other", "add", sale(1), "key 1"))).isEqualTo(NOT_RUN);
+        assertThat(outcome(call(1))).containsOnlyDigits();
+        assertThat(settle(call("other", "add", sale(1), "key 1"))).isEqualTo(NOT_RUN);
+    }
+
+    @Test
+    void aBarOutlastsTheOtherCallThatHadItsKey() {
+        stage = new Stage(BY_USER, 1, Limits.DEFAULTS.with(Limit.IDEMPOTENCY_MS, 20_000));
+        assertThat(outcome(call("app", "add", "{\"user\": 1, \"item\": 9}", "key 1")
+                        .asTryOf("other")))
+                .containsOnlyDigits();
+        stage.runFor(15_000);
+        assertThat(List.of(outcome(call(1)), settle(call(1)))).containsExactly("bad_request", NOT_RUN);
+        stage.runFor(10_000);
+        assertThat(outcome(call(1))).isEqualTo(BARRED);
+        stage.runFor(12_000);
+        assertThat(keyBytes()).isZero();
+    }
+
+    @Test
+    void barsFollowTheirShardsThroughDeploymentsMovesAndReshardings() {
+        stage = new Stage(BY_USER, 3);
+        assertThat(together(CALLS, n -> call(n).settling())).containsOnly(NOT_RUN);
+        stage.cluster.deploy(jar("public Sale { if (item < 0) throw new Rejected(\"no\"); }", "add"), 1);
+        rearrange();
+        assertThat(together(CALLS, SettlementTest::call)).containsOnly(BARRED);
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void aCallThatTodaysCodeRefusesStaysBarredUnderTomorrows() {
+        stage = new Stage(jar("", "former"), 3);
+        assertThat(together(CALLS, SettlementTest::call)).containsOnly("not_found");
+        assertThat(together(CALLS, n -> call(n).settling())).containsOnly(NOT_RUN);
+        stage.cluster.deploy(BY_USER, 1);
+        rearrange();
+        assertThat(together(CALLS, SettlementTest::call)).containsOnly(BARRED);
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void soDoesACallOfAServiceThatIsNotDeployedYet() {
+        stage = new Stage(TestJars.compile("""
+                @Application(name = "other", services = Other.class) class App {}
+                @Service(name = "other") class Other { @Exposed public static void run(Update cx) {} }
+                """), 2);
+        assertThat(together(CALLS, n -> call(n).settling())).containsOnly(NOT_RUN);
+        stage.cluster.deploy(BY_USER, 1);
+        assertThat(together(CALLS, SettlementTest::call)).containsOnly(BARRED);
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void aMethodThatIsGoneStillGivesItsReplyAndAMissingArgumentDeniesNothing() {
+        stage = new Stage(BY_USER, 2);
+        String first = outcome(call(1));
+        assertThat(settle(call("app", "add", "", "key 1"))).isEqualTo("outcome_unknown");
+        assertThat(List.of(settle(call("app", "add", "", "key 2")), outcome(call(2))))
+                .containsExactly(NOT_RUN, BARRED);
+        stage.cluster.deploy(jar("", "later"), 1);
+        assertThat(settle(call(1))).isEqualTo(first);
+    }
+
+    @Test
+    void aShardThatMovesMeanwhileTakesItsBarsAlong() {
+        stage = new Stage(BY_USER, 2);
+        List<Integer> barred = new ArrayList<>();
+        int group = stage.cluster
+                .machine(0)
+                .replica()
+                .catalog()
+                .service("till")
+                .getFirst()
+                .group();
+        stage.cluster.administer(0, group, new Command.MoveShard("till-0", 1 - group), _ -> {});
+        for (int n = 0; n < 400; n++) {
+            int user = n;
+            stage.cluster.submit(n % 6, call("app", "add", "", "key " + n).settling(), response -> {
+                if (outcomeOf(response).equals(NOT_RUN)) {
+                    barred.add(user);
+                }
+            });
+            stage.runFor(1);
+        }
+        stage.runFor(3_000);
+        assertThat(barred).hasSizeGreaterThan(100);
+        assertThat(together(barred.size(), n -> call(barred.get(n)))).containsOnly(BARRED);
+    }
+
+    @Test
+    void aFullRoomStillSettlesSomeCallsAndIsNotKeptFullByThem() {
+        long heapBytes = 32 << 20;
+        Limits small = Limits.DEFAULTS.with(Limit.IDEMPOTENCY_HEAP_PERCENT, 1);
+        stage = new Stage(BY_USER, 1, small, heapBytes, 1);
+        int sent = 0;
+        for (boolean full = false; !full; sent += 50) {
+            int from = sent;
+            full = together(50, n -> call(from + n)).contains("overloaded");
+        }
+        long before = keyBytes();
+        int from = sent;
+        assertThat(together(500, n -> call(from + n).settling())).containsOnly(NOT_RUN, "overloaded");
+        assertThat(keyBytes() - before).isLessThan(heapBytes / 100 / 32);
+    }
+
+    @Test
+    void aLeaderThatShedsUpdatesSettlesItsRefusals() {
+        stage = new Stage(BY_USER, 1);
+        List<String> settled = new ArrayList<>();
+        for (int n = 0; n < 3_000; n++) {
+            Request call = call("app", "slow", "" + n, "key " + n);
+            stage.cluster.submit(n % 3, call, response -> {
+                if (outcomeOf(response).equals("overloaded")) {
+                    stage.cluster.submit(0, call.settling(), reply -> settled.add(outcomeOf(reply)));
+                }
+            });
+            stage.runFor(1);
+        }
+        stage.runFor(10_000);
+        assertThat(settled).hasSizeGreaterThan(300);
+        assertThat(Collections.frequency(settled, NOT_RUN)).isEqualTo(settled.size());
+    }
+
+    private void rearrange() {
+        for (int shards : List.of(6, 3)) {
+            for (var shard : stage.cluster.machine(0).replica().catalog().service("till")) {
+                stage.administer(0, shard.group(), new Command.MoveShard(shard.name(), shards == 6 ? 2 : 0))
+                        .body();
+                stage.runFor(1_000);
+            }
+            stage.administer(0, shards == 6 ? 2 : 0, new Command.ReshardService("till", shards))
+                    .body();
+            stage.runFor(3_000);
+            assertThat(stage.cluster.machine(0).replica().catalog().service("till"))
+                    .hasSize(shards);
+        }
+    }
+
+    private long keyBytes() {
+        return stage.cluster.awaitLeader(0).replica().status().gauges().get("idempotency_bytes");
+    }
+
+    private static String sale(int user) {
+        return "{\"user\": " + user + ", \"item\": " + user / 3 + "}";
+    }
+
+    private static Request call(int user) {
+        return call("app", "add", sale(user), "key " + user);
+    }
+
+    private static Request call(String caller, String method, String argument, String key) {
+        byte[] json = argument.getBytes(UTF_8);
+        return new Request(true, "till", method, json, null, 0, Consistency.FRAME, key, false, false, caller, false)
+                .asTryOf("first");
+    }
+
+    private List<String> together(int count, IntFunction<Request> requests) {
+        String[] outcomes = new String[count];
+        IntStream.range(0, count)
+                .forEach(
+                        n -> stage.cluster.submit(0, requests.apply(n), response -> outcomes[n] = outcomeOf(response)));
+        stage.cluster.await("the replies", () -> IntStream.range(0, count).allMatch(n -> outcomes[n] != null));
+        return List.of(outcomes);
+    }
+
+    private String settle(Request call) {
+        return outcome(call.settling());
+    }
+
+    private String outcome(Request request) {
+        return outcomeOf(stage.cluster.call(0, request));
+    }
+
+    private static String outcomeOf(Response response) {
+        return switch (response) {
+            case Answer answer -> Json.parse(answer.json()).path("result").asText(NOT_RUN);
+            case Failure failure ->
+                failure.equals(Bar.REFUSAL) ? BARRED : failure.code().label();
+        };
+    }
+}
