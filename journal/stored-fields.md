@@ -36,7 +36,8 @@ So safety rests on the check that every deployment passes, and not on the sweep.
 - **Queues are not rewritten.** A receiver drops the field as it handles a message. It does not while it has agreed to a release that it has yet to
   activate, since the sender may run that one, with the field back and a new value in it. The message waits then.
 - **Moves and reshardings wait for the sweep,** since they would carry rows behind it.
-- **A verdict holds for one set of erased names.** Otherwise a try with `--erase` would vouch for a try without.
+- **A verdict holds for one set of erased names.** Otherwise a try with `--erase` would vouch for a try without. At first a try raised
+  the release's one fence anew if the names differed, and a random seed had two tries do that to each other for 30 s. Each now has its own.
 - **A name is judged by types, and not by data.** A command that is refused because a field happens to be empty could not be repeated.
 
 Every update also looks for unknown fields in its message and in the rows that it reads or replaces (`KnownFields`). That is the rule's

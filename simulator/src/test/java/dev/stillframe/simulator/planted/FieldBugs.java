@@ -13,8 +13,8 @@ final class FieldBugs {
                     "aRollbackIsRefusedAndItsAdviceBringsTheOldLogicBack"),
             bug(
                     "a verdict holds whatever is erased",
-                    "updates/deploy/DataCheck.java",
-                    "|| !known.erased().equals(erased)",
+                    "group/catalog/Candidates.java",
+                    "&& erased.equals(fields)",
                     "",
                     "aTryThatErasesLendsItsVerdictToNoneThatDoesNot"),
             bug(

@@ -147,6 +147,19 @@ class StoredFieldsTest {
     }
 
     @Test
+    void norDoTwoSuchTriesKeepEachOtherFromTheirVerdicts() {
+        fill();
+        List<Response> ended = new ArrayList<>();
+        cluster.submitDeployment(0, OLD, 1, List.of(), ended::add);
+        cluster.submitDeployment(1, OLD, 1, List.of(CREDIT), ended::add);
+        stage.runFor(5_000);
+
+        assertThat(ended).hasSize(2);
+        cluster.deploy(OLD, 1, CREDIT);
+        assertAllErased();
+    }
+
+    @Test
     void aNewFieldWaitsForItsReceiversGroup() {
         agreeTo(NEW);
         activate(0, NEW);

@@ -31,6 +31,10 @@ public final class Candidates {
             return new Candidate(release, fromStamp, untilStamp, epoch, checked, fields);
         }
 
+        boolean isOf(Release other, List<String> fields) {
+            return release.equals(other) && erased.equals(fields);
+        }
+
         public boolean isFencedAt(long stamp) {
             return stamp < untilStamp;
         }
@@ -54,9 +58,10 @@ public final class Candidates {
                         .toList();
     }
 
-    public static @Nullable Candidate find(Rows state, Release release) {
+    /** Tries of one release that erase different fields each have their own fence and verdict. */
+    public static @Nullable Candidate find(Rows state, Release release, List<String> erased) {
         return of(state).stream()
-                .filter(candidate -> candidate.release().equals(release))
+                .filter(candidate -> candidate.isOf(release, erased))
                 .findAny()
                 .orElse(null);
     }
@@ -69,7 +74,7 @@ public final class Candidates {
 
     public static void put(WritableRows state, Candidate candidate) {
         List<Candidate> all = new ArrayList<>(of(state));
-        all.removeIf(other -> other.release().equals(candidate.release()));
+        all.removeIf(other -> other.isOf(candidate.release(), candidate.erased()));
         all.add(candidate);
         store(state, all.subList(Math.max(0, all.size() - MOST), all.size()));
     }

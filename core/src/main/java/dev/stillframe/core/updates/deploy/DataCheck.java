@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes sure that a release can read all that its group will hold when it is activated. First its {@linkplain Fences
  * fence} goes up, and then it {@linkplain Reread reads} what was there before. If the fence has lapsed by the activation,
- * or another try of the jar has erased other fields behind it, both are done again.
+ * both are done again.
  */
 final class DataCheck {
     /** A fence outlives its deployer by this much, which is enough for both rounds. */
@@ -53,11 +53,8 @@ final class DataCheck {
     private @Nullable List<String> behindFence(BlockBuilder cut, @Nullable Placement deployed, Placement next) {
         Release release = next.release();
         long epoch = cut.run().regime().epoch();
-        Candidate known = Candidates.find(cut.run().state(), release);
-        if (known == null
-                || !known.isFencedAt(cut.stamp())
-                || known.epoch() != epoch
-                || !known.erased().equals(erased)) {
+        Candidate known = Candidates.find(cut.run().state(), release, erased);
+        if (known == null || !known.isFencedAt(cut.stamp()) || known.epoch() != epoch) {
             raise(cut, release, cut.stamp(), false);
             return null;
         }

@@ -34,7 +34,7 @@ public final class Fences {
             Release release, List<String> erased, @Nullable Placement code) {}
 
     private final List<Fence> fences = new ArrayList<>();
-    private final Map<Release, StoredDataCheck> readers = new HashMap<>();
+    private final Map<Fence, StoredDataCheck> readers = new HashMap<>();
     private final Catalogs catalogs;
     private final Limits limits;
 
@@ -108,7 +108,7 @@ public final class Fences {
                 return false;
             }
             StoredDataCheck next = readers.computeIfAbsent(
-                            release,
+                            fence,
                             _ -> new StoredDataCheck(
                                     cut.run().state(),
                                     shard.placement(),
