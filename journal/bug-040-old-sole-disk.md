@@ -12,28 +12,28 @@ Such a disk and its file name no peer, so it led at once.
 
 ## Fix
 
-A sole replica listens for 2 s after a restart, and sets its files aside if it hears that the group has grown. It now also
-waits, for up to 20 s, while any node is in the middle of connecting to it.
+Groups of one no longer grow in place. `replicas` refuses, and names the steps by [a final backup](final-backup.md), which leave the old disk in another cluster.
 
-**What is left.** If no peer can reach it, it still serves alone: the script with `PEERS=down` lost 31 acknowledged updates,
-and gave an old value as fresh. Its disk, its file and all that it hears are then those of an ordinary restart of a group of
-one, which must serve. So no rule can tell the two apart, short of never restarting such a group without an operator.
+No rule in the node can do it. The old disk, its file and all that it hears are those of an ordinary restart of a group of one, which must serve. A mark
+beside the folder goes back with the host. The time that it was down is that of a long outage. A token of a frame that it never made would give it away, but calls need
+none. Keys that change with the growth would not, since loopback needs none.
 
-A third look, by a fixer (a model), found no way either, and built none. A mark beside the folder goes back with the host. The time that it was
-down is that of a long outage. A token of a frame that it never made would give it away, but the script's calls have none. Keys that change with the
-growth would not, since loopback needs none, and the old disk takes the old ones.
+An earlier fix had a sole replica listen for 2 s after a restart, and set its files aside if it heard that the group had grown. With its peers down it still lost
+31 acknowledged updates. That stays, for clusters that grew under an earlier release.
+
+**What is left.** In those clusters, a host that goes back to its old disk, its old file *and* the old release still serves alone while no peer reaches it. So does one
+whose old file an operator upgrades.
 
 ## Test
 
-`ResizingTest.aDiskFromBeforeTheGroupGrewLosesNoUpdateWhileItsPeersAreUp` and
-`ReturningReplicaTest.aSoleReplicaListensForAsLongAsACallerIsIntroducingItself`, each seen to fail without its part.
+`FinalBackupTest`, `GrowthLimitTest` and `FinalStopTest`. Half of the simulator's seeds that take backups end with a final one, under load and restarts.
+`ResizingTest`, `ReturningReplicaTest` and `OldFoldersTest` keep the tests of the earlier fix.
 
 ## Scripts
 
-The original `old-disk-one-replica` fails with jq 1.6, whose `-e` accepts empty input: it counts each refused connection as
-an acknowledgement. The nodes' logs showed that the old disk never led. The one in `system-tests/src/test/scripts` counts
-real replies, begins once the node listens, and passes.
+`old-disk-no-peer` follows the refusal's steps under load, with kills on the way, and then starts the old disks while all else is down. In it 0.3.0 lost 523 of 5,919 acknowledged updates.
+`old-disk-one-replica` grows a cluster with 0.3.0, upgrades it, and brings the old disk back.
 
 ## Cost
 
-A group of one restarts 2 s later.
+Growth from one replica takes a pause and new keys. A group of one restarts 2 s later.

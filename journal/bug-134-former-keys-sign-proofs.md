@@ -10,22 +10,19 @@
   effect, and the command returns only after that.
 - **Test.** `RetiredKeysTest` and `FormerSignersTest`. Each failed without the fix, and so did `retired-keys-sign-proof` and
   `old-majority-signs-proof`, which now pass. Both also check that an old proof holds.
-- **What remains.**
-  - Old keys can still sign frames from before their end. Offline, nothing tells that from an old proof.
-  - Keys get no end under cluster version 2, or from a `replace` while no node is ready or leads, until the next such command. A verifier with an
-    older `cluster.toml` knows of none.
+- **What remains.** Old keys can still sign frames from before their end. Offline, nothing tells that from an old proof. A verifier with an older `cluster.toml` knows of no end.
 - **Cost.** `replace`, `replicas` and removals take 2 s longer. `cluster.toml` has a line for each key that has left.
 
 ## A minority of the size before a shrinking
 
 - **Found by** the tester of the unscripted remainders (a model). After `replicas 3`, the two removed keys certified any frame from the time of five.
 - **Cause.** Only growth was noted, and the verifier took the least majority since.
-- **Fix.** A shrinking notes the span in which the larger majority held (`after` in `former_sizes`), and the verifier demands it there. Only cluster version 3
-  can shrink with this release, so 0.2.0 never meets the note. Demanding that the signers be voters was dropped: honest certificates have joining and leaving replicas.
-- **Test.** `RetiredKeysTest.aGroupThatHasShrunkStillNeedsItsFormerMajorityForTheFramesOfThatTime`, seen to fail without the check.
-  `minority-of-five-signs-old-frame` passes, also with `CONTROL=1`. The tester's version shrank at once, and it now waits 10 s, for the reason below.
-- **What remains.** The smaller majority counts from 9 s before the command, since a read under way may honestly be proven by it. A shrinking by 0.2.0 left no note.
-- **Cost.** One more entry in `cluster.toml` for each step that lowers the majority.
+- **First fix.** A shrinking noted the span in which the larger majority held (`after` in `former_sizes`). That left the 9 s before the command, since a read under way
+  might honestly be proven by the smaller group. It is now the rule only for saved proofs of formats 1 and 2.
+- **Fix.** [A signature names its epoch](signed-epochs.md), and a certificate needs a majority of that epoch's voters. `replace` notes its key's end whatever another command is doing.
+- **Test.** `ResizedProofsTest`, `RetiredKeysTest`, `FormerSignersTest`, and `CertificateWatch` in the simulator's seeds. `minority-of-five-signs-young-frame` failed before,
+  and now also tries the replicas that stay, each epoch, and the older format. `proofs-during-changes` checks every proof through a growth, a replacement and a shrinking.
+- **What remains.** Frames from before the upgrade keep the old rule, in the old formats: the 9 s before a shrinking by 0.3.0, and all frames before one by 0.2.0.
 
 ## The replaced machine's `cluster.key`
 

@@ -4,6 +4,7 @@ Admitted by the manual, and listed by an earlier reader of it (a model). It cann
 
 ## How it showed
 
+Groups of one [no longer grow](final-backup.md), so only two votes meet this now, and the script is gone.
 In `restart-waits-for-non-voters`, a group of one is growing to three, and its new replicas have not started. Its voter restarts, and takes
 no update until they do.
 

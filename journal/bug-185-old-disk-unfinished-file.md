@@ -23,7 +23,7 @@ began from ([bug 187](bug-187-empty-disk-admits-unstarted-group.md)).
 
 ## Scripts
 
-`old-disk-unfinished-file` passes, also with `CONTROL=1`. `old-disk-one-replica` in `system-tests/src/test/scripts` still passes.
+`old-disk-unfinished-file` passed, and went when groups of one [stopped growing in place](final-backup.md). `old-disk-one-replica` starts such a disk beside the present file.
 
 ## Cost
 

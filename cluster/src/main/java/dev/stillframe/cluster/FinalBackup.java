@@ -19,6 +19,7 @@ public final class FinalBackup {
     /** Written before any group stops. It tells the folder from that of another backup, which must not be overwritten. */
     private static final String MARK = "final.toml";
 
+    private static final String TRIAL = "trial";
     private static final String PORTS = "ports_without_tls";
 
     private FinalBackup() {}
@@ -27,20 +28,13 @@ public final class FinalBackup {
     public static Backup take(ClusterFolder cluster, Path path, Watch watch) {
         ClusterConfig config = cluster.config();
         try (var admin = new AdminClient(cluster.requireUpgraded())) {
-            var run = new BackupRun(config, admin, path);
-            run.requireEveryGroup();
+            List<NodeStatus> nodes = new BackupRun(config, admin, path).requireEveryGroup();
             mark(path, config);
-            stop(config, admin, watch);
-            try {
-                return copy(run, path, config);
-            } catch (ClusterException e) {
-                if (!ClusterException.reason(e).contains(Pins.TAKEN)) {
-                    throw e;
-                }
-                watch.progress().accept("waiting for the nodes to let go of an earlier try");
-                LockSupport.parkNanos((Pins.SILENCE_MICROS + NodeStatus.FRAME_MARGIN_MICROS) * 1000);
-                return copy(run, path, config);
+            if (nodes.stream().noneMatch(NodeStatus::leadsStopped)) {
+                rehearse(config, admin, path.resolve(TRIAL), watch);
             }
+            stop(config, admin, watch);
+            return copy(config, admin, path, watch);
         } catch (IOException e) {
             throw ClusterException.of("cannot write a backup to " + path, e);
         }
@@ -55,8 +49,22 @@ public final class FinalBackup {
                 .filter(_ -> !config.tls())
                 .map(member -> "\"" + member.httpPort() + "\"")
                 .collect(joining(", ", PORTS + " = [", "]\n"));
-        PrivateFile.write(path.resolve(MARK), "# The cluster of this backup has stopped for good.\n" + ports);
+        PrivateFile.write(
+                path.resolve(MARK), "# Of `stillframe backup --final`, which stops its cluster for good.\n" + ports);
         DataFolder.sync(path);
+    }
+
+    /** The stop cannot be undone, so a full disk, too little memory or a state that fails its check must show before it. */
+    private static void rehearse(ClusterConfig config, AdminClient admin, Path path, Watch watch) throws IOException {
+        watch.progress().accept("trying an ordinary backup first, while the cluster runs");
+        DataFolder.createDurably(path);
+        try {
+            copy(config, admin, path, watch).finish();
+        } catch (ClusterException e) {
+            throw new ClusterException("this run has stopped nothing, since its trial failed: " + e.getMessage(), e);
+        } finally {
+            ClusterFolder.delete(path);
+        }
     }
 
     private static void stop(ClusterConfig config, AdminClient admin, Watch watch) {
@@ -71,10 +79,24 @@ public final class FinalBackup {
         watch.progress().accept("every group has stopped for good");
     }
 
-    private static Backup copy(BackupRun run, Path path, ClusterConfig config) throws IOException {
+    private static Backup copy(ClusterConfig config, AdminClient admin, Path path, Watch watch) throws IOException {
+        try {
+            return copyAfresh(config, admin, path);
+        } catch (ClusterException e) {
+            if (!ClusterException.reason(e).contains(Pins.TAKEN)) {
+                throw e;
+            }
+            watch.progress().accept("waiting for the nodes to let go of an earlier try");
+            LockSupport.parkNanos((Pins.SILENCE_MICROS + NodeStatus.FRAME_MARGIN_MICROS) * 1000);
+            return copyAfresh(config, admin, path);
+        }
+    }
+
+    private static Backup copyAfresh(ClusterConfig config, AdminClient admin, Path path) throws IOException {
         for (int group : config.topology().groupNumbers()) {
             Files.deleteIfExists(Backup.fileOf(path, group));
         }
+        var run = new BackupRun(config, admin, path);
         return run.copy(run.requireEveryGroup());
     }
 

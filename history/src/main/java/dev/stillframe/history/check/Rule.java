@@ -13,6 +13,9 @@ public enum Rule {
             "through any deployment and rollback, each stored field keeps its acknowledged value, unless it is erased"),
     ERASED_STAYS_ERASED("P2", "a field that `deploy --erase` has given up never shows an old value again"),
     ROWS_STAY_READABLE("P1", "the version that runs can read every row that was accepted"),
+    NOTHING_IS_LEFT_BEHIND("P1", "across a final backup and its restore, each update and its messages run once"),
+    CERTIFICATE_OF_ONE_EPOCH(
+            "P2", "a proof's certificate is signed by a majority of the voters of the epoch that it names"),
     LOG_IS_WHOLE("P2", "heights have no gaps, and stamps rise with them"),
     HEIGHTS_MATCH_FRAME("P2", "an answer names its frame's height in each group that it touched"),
     READ_MATCHES_FRAME("P2", "a read's result is what the code computes in its frame"),

@@ -62,7 +62,7 @@ final class CertificateWatch {
                         .count();
                 if (signed < epoch.majority()) {
                     violations.accept(new Violation(
-                            Rule.HEIGHTS_MATCH_FRAME,
+                            Rule.CERTIFICATE_OF_ONE_EPOCH,
                             "only " + signed + " voters of epoch " + number + " made " + evidence));
                 }
             }

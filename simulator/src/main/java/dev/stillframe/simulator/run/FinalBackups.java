@@ -197,6 +197,6 @@ final class FinalBackups {
     }
 
     private void violate(String what) {
-        violations.accept(new Violation(Rule.MESSAGE_RUNS_ONCE, what));
+        violations.accept(new Violation(Rule.NOTHING_IS_LEFT_BEHIND, what));
     }
 }

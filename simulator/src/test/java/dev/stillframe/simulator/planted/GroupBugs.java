@@ -7,6 +7,46 @@ final class GroupBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Epochs: a certificate mixes the signatures of two",
+                            "reads/proof/SignatureCollector.java",
+                            "signers.clear();",
+                            ""),
+                    "dev.stillframe.core.reads.proof.SignatureCollectorTest",
+                    "aCertificateHasTheMajorityOfOneEpoch"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Stop: a stopped group runs updates",
+                            "updates/lead/BlockBuilder.java",
+                            "stopped = FinalStop.isIn(run.state());",
+                            "stopped = false;"),
+                    "FinalStopTest",
+                    "updatesAreRefusedAcrossRestartsAndRetriesGetTheirReplies"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Stop: a stopped group handles messages",
+                            "updates/propose/UntilStopped.java",
+                            "return new UntilStopped(job, null, leading.node().group(), false);",
+                            "return job;"),
+                    "FinalStopTest",
+                    "messagesAndTimersWaitForTheRestoredClusterAndRunOnceThere"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Stop: the restored cluster is stopped too",
+                            "across/backup/Restoration.java",
+                            "FinalStop.forget(draft);",
+                            ""),
+                    "FinalStopTest",
+                    "messagesAndTimersWaitForTheRestoredClusterAndRunOnceThere"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Stop: a stopped group takes a new release",
+                            "updates/propose/UntilStopped.java",
+                            " || repeatsDeployment(cut)",
+                            " || ticket != null"),
+                    "FinalStopTest",
+                    "anOperatorsChangesAreRefusedToo"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Time: a sole voter trusts its monotonic clock",
                             "replica/ClockPoll.java",
                             "time.set(time.now() - aheadMicros);",

@@ -269,6 +269,16 @@ class PlantedBugsTest {
                     "return node.host().wallMicros() - monotonicMicros;",
                     "return 0;"),
             new PlantedBug(
+                    "Epochs: a signature names the first epoch",
+                    "reads/proof/Notary.java",
+                    "signer.certify(under.epoch(), digest)",
+                    "signer.certify(0, digest)"),
+            new PlantedBug(
+                    "Stop: a stopped group refuses before it has looked for a receipt",
+                    "updates/propose/CallJob.java",
+                    "Receipt receipt = findReceipt(cut);",
+                    "refuseIfStopped(cut); Receipt receipt = findReceipt(cut);"),
+            new PlantedBug(
                     "The notary works out a state on its worker",
                     "reads/proof/Notary.java",
                     "() -> extract(request.attest(), height, state, mostKept)",

@@ -79,8 +79,8 @@ final class UntilStopped implements Job {
         Release release = ticket == null
                 ? null
                 : switch (ticket.forward().command()) {
-                    case Command.Install install -> install.release();
-                    case Command.Activate activate -> activate.release();
+                    case Command.Install install when install.erased().isEmpty() -> install.release();
+                    case Command.Activate activate when activate.erased().isEmpty() -> activate.release();
                     default -> null;
                 };
         return release != null

@@ -13,6 +13,26 @@ import org.junit.jupiter.api.Timeout;
 
 class SignatureCollectorTest {
     @Test
+    void aCertificateHasTheMajorityOfOneEpoch() {
+        var settings = new Settings(new Topology(1, 5), 0, Limits.DEFAULTS, new byte[1], new byte[1], 1 << 20);
+        var collector = new SignatureCollector(Node.of(settings, new StillHost()), 0, 0, Attest.of(1, 1, List.of()), 0);
+
+        collector.receive(4, signed(0, 3));
+        collector.receive(0, signed(2, 2));
+        collector.receive(3, signed(1, 3));
+        assertThat(collector.evidence()).isNull();
+
+        collector.receive(1, signed(2, 2));
+        assertThat(collector.evidence().epoch()).isEqualTo(2);
+        assertThat(collector.evidence().certificate()).map(Signature::node).containsExactly(0, 1);
+    }
+
+    private static Attested signed(long epoch, int majority) {
+        return new Attested(
+                1, epoch, majority, new byte[32], new byte[64], new Extract(1, new byte[0]), Attested.Hindrance.NONE);
+    }
+
+    @Test
     @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void itAsksThePresentReplicasAgainWhenNoSignerIsStillInTheGroup() {
         Topology topology = new Topology(2, 3);
