@@ -122,8 +122,8 @@ public final class UpgradeCheck {
     private void checkApplication(Rows state, Placement running) {
         var catalog = new Catalog(List.of(running), running.homes());
         for (String lacked : LackedFields.in(state, catalog, folder.config().limits())) {
-            findings.add(lacked + ", which the running jar lacks. Deploy a version whose record has that field. To give"
-                    + " the field up, use `stillframe deploy --erase` after the upgrade.");
+            findings.add(lacked + ". Deploy a version whose record has that field. To give the field up, use"
+                    + " `stillframe deploy --erase` after the upgrade.");
         }
         Program program = running.program();
         if (!program.undeclaredTables().isEmpty()) {
