@@ -50,7 +50,7 @@ class UndeclaredTablesTest {
         assertThat(stage.update(0, "bills.append", "{'owner':'ann','text':'x'}").message())
                 .contains("bills.lines", ".shardedByKey()");
         assertThat(stage.update(0, "bills.clear", "'bob'").code()).isEqualTo("ok");
-        assertThat(stage.update(0, "bills.clear", "'bob'").code()).isEqualTo("service_error");
+        assertThat(stage.update(0, "bills.clear", "'bob'").code()).isEqualTo("bad_request");
         assertThat(RowOwnerTest.split(stage)).contains("bills.lines", ".shardedByKey()");
 
         stage.cluster.deploy(DECLARED, 1);

@@ -193,10 +193,12 @@ final class UpdateRun extends Run implements Update {
         return replayed ? null : RowPlaces.whyNotWritten(shard, table, key, task.shardKeyHash());
     }
 
-    /** A message waits for the version that declares its table, and so keeps its order. */
     private void refuseToWrite(TableType table, String reason) {
-        Code code = table.isUndeclared() && task.letter() != null ? Code.UNAVAILABLE : Code.SERVICE_ERROR;
-        refuse(new Failure(code, path() + " cannot write here: " + reason));
+        // A message waits for the version that declares the table. A client is told the remedy, which a service's error
+        // would hide.
+        Code untilDeclared = task.letter() != null ? Code.UNAVAILABLE : Code.BAD_REQUEST;
+        refuse(new Failure(
+                table.isUndeclared() ? untilDeclared : Code.SERVICE_ERROR, path() + " cannot write here: " + reason));
         haltIfRefused();
     }
 
