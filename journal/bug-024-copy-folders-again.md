@@ -27,12 +27,9 @@ full stop, when no node remembered its leader. It now [stays apart](bug-044-forc
 Waiting for another group before the first election was the other way. It would have slowed every first start, and after a full stop the
 other group has nothing to tell.
 
-**What is left.** The first files of a restored cluster hold the applications. If they are put back while every other node stops too,
-no sign is left, as with any old copy of all of a group's disks. `restored-files-swallow-messages` shows it, and is expected to fail: two messages
-that were acknowledged afterwards never ran.
-
-Keeping every group apart at its first start from a stored state was tried, and the script passed. But an honestly restored group then
-refused all calls while another had not started, which breaks P8 for an ordinary restore. So it was dropped.
+The first files of a restored cluster hold the applications. If they are put back while every other node stops too, no sign is left, as with
+any old copy of all of a group's disks. Two messages that were acknowledged afterwards never ran. So [a message's name](message-names.md) no
+longer depends on any sign.
 
 ## Test
 
@@ -43,6 +40,7 @@ were seen to fail in all five cases before.
 ## Scripts
 
 `copy-folders-again` passes, with the row there. It has no control. `first-files-swallow-messages` passes with one replica and with three, and with `CONTROL=1`.
+`restored-files-swallow-messages` and `old-copy-swallows-messages` fail on 0.3.0, and pass now.
 
 ## Cost
 

@@ -18,10 +18,10 @@ An election that is forced, or whose whole disks are too few to meet every major
 Any later leader sees from its term that there was one (`Setback`), and marks the group as apart in its `Deployment` row, which every
 read checks. It takes no update, message, move or resharding, and gives no changes to followers, who then begin again.
 
-Its leader asks each other group for its counts of messages, homes and releases (`Rejoiner`). That group answers only in a term that
+Its leader asks each other group for its homes and releases (`Rejoiner`). That group answers only in a term that
 began after the mark, so no inbox or step in memory can come of the lost entries. `Squaring` then changes the marked group alone: it
-gives up its moves, repeats lost reshardings, takes the others' word on each shard (`Ownership`), raises its counts and leaps its
-ids. The next term serves. If a deployment was lost, it stays apart, and `status` says to deploy again.
+gives up its moves, repeats lost reshardings, takes the others' word on each shard (`Ownership`), and leaps its
+ids. Messages need nothing, since [their names](message-names.md) are never used twice. The next term serves. If a deployment was lost, it stays apart, and `status` says to deploy again.
 
 Refusing for good, with a restore as the way back, was the other way. A restore would have needed the same squaring, and would have
 cost every group its keys and tokens even when nothing was lost.
@@ -70,10 +70,24 @@ Six cases of `LostMajorityTest` (`soDoes…` and `aShardThatWasLostOnArrival…`
 nodes, sent only after such an election. A client with such a token can no longer get rid of it by an update of that group, and a group that has
 taken a shard from it refuses the token for its other shards too.
 
-**A call of other groups alone takes the token, and that is right.** Its answer is exact, and in a later frame. Refusing it would break P8 for
-every client that called during the outage. It gives a later token, though, with which the client is not told of its loss: a token is one frame,
-and cannot say more. An effect of a lost update stays in other groups without its cause, with or without tokens. That is the loss itself.
-The clients keep a refused token until `forgetToken`, since dropping it in silence would hide the loss.
+**A call of other groups alone gave a later token,** with which the client was never told. Those groups must take the token, or P8 would break for
+every client that called during the outage. So they now hear of the lost time, and answer a token of that time with one that is marked with its
+frame (`TokenMark`). Later tokens keep the mark, and the group that lost the history refuses them.
+
+A client that calls all the time could slip through between the end of the lost time and the moment that a group hears of it. So the end is set a second
+ahead, a group takes it only before then, and the group that is apart moves it on until all have been in time (`LossNotice`). A new group gets the list with its applications.
+
+| Option | Why not |
+|---|---|
+| Every group refuses the token | It breaks P8 |
+| Every token names its client's first frame | It needs no protocol, but every answer pays for a MAC of its own, and a client that was idle during the loss is refused too |
+
+Neither was built. Three cases of `LostMajorityTest` (`soDoesEveryToken…` and `soDoesOneFromAGroup…`) each catch a bug of `HistoryBugs`, and
+`lost-token-outlives-other-groups` fails on 0.3.0. Rejoining takes at least a second, and a marked token has 16 more characters.
+
+Every client that called during the outage is now told, also if it saw nothing that was lost: a token does not say which groups it has seen.
+One that takes a later token from another client or from a follower loses the mark. The clients keep a refused token until `forgetToken`, since dropping it
+in silence would hide the loss.
 
 **A lost run that runs again** shows in the same script, and cannot be mended. The surviving disk holds a timer that has not run. Running it
 sends its message a second time, and not running it loses its rows, and nothing says which messages of the lost history it sent.

@@ -84,7 +84,63 @@ final class HistoryBugs {
                             "if (later.isEmpty())",
                             "if (later.size() < 2)"),
                     "OldDisksTest",
-                    "aFailedMessageTakesNoOthersPlace"));
+                    "aFailedMessageTakesNoOthersPlace"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Losses: the reply to an update has no mark",
+                            "updates/submit/Settled.java",
+                            "where.mark()",
+                            "0"),
+                    "LostMajorityTest",
+                    "soDoesEveryTokenThatOtherGroupsGiveForItHoweverOftenItsClientCallsThem"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Losses: a group rejoins before all have heard of its loss",
+                            "across/rejoin/LossNotice.java",
+                            "return unheard.isEmpty();",
+                            "return true;"),
+                    "LostMajorityTest",
+                    "soDoesOneFromAGroupThatWasLateToHearOfTheLoss"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Losses: a new group hears of none",
+                            "group/catalog/Equipment.java",
+                            "LostTime.asHeard(deployment.lost())",
+                            "List.of()"),
+                    "LostMajorityTest",
+                    "soDoesOneFromAGroupThatWasAddedSince"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Losses: a dropped sender keeps its callbacks",
+                            "updates/mail/DroppedMail.java",
+                            "channel.dropCallback(cut.writes(), message)",
+                            "channel.keeps(state, message.name())"),
+                    "LostDropTest",
+                    "itFinishesTheDropAloneAndNothingOldReachesTheNewService"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Losses: a message to a dropped service has no outcome",
+                            "updates/mail/DroppedMail.java",
+                            "here && !channel",
+                            "here && channel"),
+                    "LostDropTest",
+                    "itFinishesTheDropAloneAndNothingOldReachesTheNewService"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Losses: a lost drop is not finished",
+                            "across/rejoin/Reconciliation.java",
+                            "requireNoLostDrop(lostDrops);",
+                            ""),
+                    "LostDropTest",
+                    "itFinishesTheDropAloneAndNothingOldReachesTheNewService"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Losses: old messages reach a service that has returned",
+                            "updates/mail/DroppedMail.java",
+                            "settle(cut, channel)",
+                            "channel != null"),
+                    "LostDropTest",
+                    "itFinishesTheDropAloneAndNothingOldReachesTheNewService"));
 
     private HistoryBugs() {}
 }

@@ -151,7 +151,7 @@ class LinkMessageFuzzTest {
                 Tag.RESHARD,
                 new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), decision.toBytes()))));
         var question = new Encoder();
-        new RejoinNote.Question(1).write(question);
+        new RejoinNote.Question(1, List.of()).write(question);
         recent.put(
                 Tag.REJOIN,
                 new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), question.toBytes()))));

@@ -544,6 +544,67 @@ class LostMajorityTest {
         }
     }
 
+    /** g1 stays down for a while, so g2 hears of the loss long before it. */
+    @Test
+    void soDoesEveryTokenThatOtherGroupsGiveForItHoweverOftenItsClientCallsThem() {
+        String earlier = tokenOf("orders.send");
+        String[] token = new String[1];
+        lose(() -> token[0] = tokenOf("orders.send"), 0);
+        cluster.group(1).forEach(Machine::kill);
+        cluster.group(0).forEach(Machine::start);
+        for (int calls = 0; calls < 400; calls++) {
+            if (calls == 200) {
+                cluster.machines().stream().filter(machine -> !machine.isUp()).forEach(Machine::start);
+            }
+            Stage.Reply reply = calls % 2 == 0 || calls < 200
+                    ? stage.updateAfter(token[0], CALLER, "audit.add", "{}", null)
+                    : stage.readAfter(token[0], CALLER, "stock.got", "{}");
+            token[0] = reply.code().equals("ok") ? reply.body().get("token").asText() : token[0];
+            stage.runFor(25);
+        }
+        cluster.awaitReady();
+
+        assertThat(stage.readAfter(token[0], CALLER, "audit.get", "{}").code()).isEqualTo("ok");
+        assertThat(stage.readAfter(token[0], CALLER, "orders.version", "{}").code())
+                .isEqualTo("bad_token");
+        assertThat(stage.updateAfter(token[0], CALLER, "orders.id", "{}", null).code())
+                .isEqualTo("bad_token");
+        assertThat(codeOfOrdersAfter(earlier, "audit.get")).isEqualTo("ok");
+    }
+
+    @Test
+    void soDoesOneFromAGroupThatWasLateToHearOfTheLoss() {
+        String[] lost = new String[1];
+        lose(() -> lost[0] = tokenOf("orders.send"), 0);
+        cluster.group(1).forEach(Machine::kill);
+        force(0);
+        stage.runFor(3_000);
+        startAll();
+        stage.runFor(3_000);
+
+        assertThat(codeOfOrdersAfter(lost[0], "stock.got")).isEqualTo("bad_token");
+        assertThat(codeOfOrdersAfter(tokenOf("orders.send"), "stock.got")).isEqualTo("ok");
+    }
+
+    @Test
+    void soDoesOneFromAGroupThatWasAddedSince() {
+        String lost = loseTokenOfOrders();
+        cluster.foundGroupsFrom(cluster.machine(CALLER));
+        cluster.begin(NextEpoch.addGroups(cluster.topology(), 1)).forEach(Machine::start);
+        cluster.machines().forEach(machine -> machine.hear(cluster.topology()));
+        stage.runFor(5_000);
+        move("audit", 2, 3);
+
+        assertThat(codeOfOrdersAfter(lost, "audit.get")).isEqualTo("bad_token");
+    }
+
+    /** What g0 says to the token that a read of another group gives for this one. */
+    private String codeOfOrdersAfter(String token, String read) {
+        String next =
+                stage.readAfter(token, CALLER, read, "{}").body().get("token").asText();
+        return stage.readAfter(next, CALLER, "orders.version", "{}").code();
+    }
+
     @Test
     void soDoesAnUpdateUnlessItHasRun() {
         stage.await(stage.startUpdate(CALLER, "orders.send", 1, "kept")).body();

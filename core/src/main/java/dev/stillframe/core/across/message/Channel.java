@@ -8,6 +8,7 @@ import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +148,19 @@ public record Channel(String from, String to) {
         if (sequence == backlog.sent()) {
             store(state, backlog.keeping(backlog.pruned(), backlog.pruned(), 0));
         }
+    }
+
+    /** Makes a kept request ask for no outcome. It keeps its name. */
+    public void dropCallback(WritableRows state, Message message) {
+        Letter letter = message.letter();
+        var plain = new Letter(letter.sender(), letter.method(), letter.argument(), null, new byte[0], null);
+        Encoder row = new Encoder();
+        message.with(plain).write(row);
+        byte[] key = outgoingKey(message.sequence());
+        int freedBytes = Objects.requireNonNull(state.get(key)).length - row.size();
+        state.put(key, row.toBytes());
+        Backlog before = backlog(state);
+        store(state, before.keeping(before.sent(), before.pruned(), before.bytes() - freedBytes));
     }
 
     /** The first few kept messages after one number and up to another. */

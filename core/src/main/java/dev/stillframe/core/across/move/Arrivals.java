@@ -62,7 +62,8 @@ final class Arrivals {
                 if (runs(edit.state(), offer) && mayBegin(edit.state(), offer)) {
                     move.store(edit.state());
                     // The shard may lack what its source's lost entries showed.
-                    if (LostTime.add(edit.state(), offer.deployment().lost())) {
+                    if (LostTime.add(
+                            edit.state(), LostTime.own(offer.deployment().lost()))) {
                         edit.place(Homes.of(edit.state()));
                     }
                 }

@@ -35,7 +35,8 @@ public record HistoryLoss(long era, long noticedAt) {
     public static void notice(WritableRows state, long term, long keptUntil, long now) {
         state.put(key(), new Encoder().varint(eraOf(term)).i64(now).toBytes());
         Deployment before = Deployment.of(state.get(Deployment.key()));
-        List<LostTime> lost = LostTime.union(before.lost(), List.of(new LostTime(keptUntil, now)));
+        List<LostTime> lost =
+                LostTime.union(before.lost(), List.of(new LostTime(keptUntil, now + LossNotice.FIRST_LEAD_MICROS)));
         state.put(Deployment.key(), before.apart(true).lost(lost).toBytes());
     }
 

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -49,21 +50,27 @@ final class Reconciliation {
         this.node = node;
         this.edit = edit;
         this.catalog = catalog;
-        this.own = Ties.of(0, node.group(), edit.state(), ids);
+        this.own = Ties.of(0, node.group(), edit.state(), catalog, ids);
         this.others = others;
     }
 
     /** Does the first thing that is left to do. The last of them ends the group's time apart. */
-    void advance(LostReshardings reshardings, Gathering gathering) throws Obstacle {
+    void advance(LostReshardings reshardings, Gathering gathering, LossNotice notice, Consumer<String> lostDrops)
+            throws Obstacle {
         if (LostMoves.clear(edit, node, gathering, this::isClaimedElsewhere)) {
             return;
         }
         if (gathering.isUnderWay(edit.state())) {
             throw new Obstacle(GATHERING);
         }
+        requireNoLostDrop(lostDrops);
         requireSameReleases();
         if (beginResharding(reshardings, gathering) || placeShards() || placeRemoved()) {
             return;
+        }
+        long noticedAt = HistoryLoss.of(edit.state()).noticedAt();
+        if (!notice.isHeardBy(others, edit.state(), noticedAt, node.clock().now())) {
+            throw new Obstacle("it waits for the other groups to hear of its loss");
         }
         if (!catalog.placements().isEmpty()) {
             long ids = all().mapToLong(Ties::ids).max().orElseThrow();
@@ -80,6 +87,16 @@ final class Reconciliation {
 
     private Ownership ownershipOf(Shard shard) {
         return new Ownership(shard.name(), shard.firstGroup(), own, others, node.topology());
+    }
+
+    /** A service that runs elsewhere has returned, which it could do only once every group had finished its drop. */
+    private void requireNoLostDrop(Consumer<String> lostDrops) throws Obstacle {
+        for (String service : own.halfDropped()) {
+            if (others.stream().anyMatch(ties -> ties.running().contains(service))) {
+                lostDrops.accept(service);
+                throw new Obstacle("it is deleting what is left here of the " + service + " that was dropped");
+            }
+        }
     }
 
     /** Groups differ after a deployment that stopped halfway too, so it is enough to run what one other does. */

@@ -3,10 +3,12 @@ package dev.stillframe.core.across.rejoin;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
@@ -14,12 +16,14 @@ import java.util.List;
 
 /** What a group that is apart asks the others, and what they answer. {@code noticedAt} is its {@link HistoryLoss}'s. */
 public sealed interface RejoinNote extends LinkMessage {
-    record Question(long noticedAt) implements RejoinNote {}
+    /** @param lost what the others must hear, as in {@link LossNotice} */
+    record Question(long noticedAt, List<LostTime> lost) implements RejoinNote {}
 
     /**
      * All in a group's certified state that may have come of another group's lost entries.
      *
      * @param halfDropped those of the removed services whose drop it has yet to finish
+     * @param running the services that it runs
      */
     record Ties(
             long noticedAt,
@@ -27,16 +31,21 @@ public sealed interface RejoinNote extends LinkMessage {
             Deployment deployment,
             List<Leftovers.Service> removed,
             List<String> halfDropped,
+            List<String> running,
 
             long ids)
             implements RejoinNote {
-        static Ties of(long noticedAt, int group, Rows state, long ids) {
+        static Ties of(long noticedAt, int group, Rows state, Catalog catalog, long ids) {
             return new Ties(
                     noticedAt,
                     group,
                     Deployment.of(state.get(Deployment.key())),
                     Leftovers.of(state).services(),
                     Condemned.all(state),
+                    catalog.shards().stream()
+                            .map(shard -> shard.service().name())
+                            .distinct()
+                            .toList(),
                     ids);
         }
 
@@ -51,12 +60,13 @@ public sealed interface RejoinNote extends LinkMessage {
 
     static RejoinNote read(Decoder in) {
         return in.bool()
-                ? new Question(in.i64())
+                ? new Question(in.i64(), in.list(LostTime::read))
                 : new Ties(
                         in.i64(),
                         in.below(Topology.MOST_GROUPS),
                         Deployment.of(in.bytes()),
                         Leftovers.read(in).services(),
+                        in.list(Decoder::string),
                         in.list(Decoder::string),
                         in.varint());
     }
@@ -69,13 +79,14 @@ public sealed interface RejoinNote extends LinkMessage {
     @Override
     default void write(Encoder out) {
         switch (this) {
-            case Question question -> out.bool(true).i64(question.noticedAt());
+            case Question question -> out.bool(true).i64(question.noticedAt()).list(question.lost(), LostTime::write);
             case Ties ties -> {
                 out.bool(false).i64(ties.noticedAt()).varint(ties.group());
                 new Leftovers(List.of(), ties.removed())
                         .write(out.bytes(ties.deployment().toBytes()));
                 out.list(ties.halfDropped(), (service, _) -> out.string(service));
 
+                out.list(ties.running(), (service, _) -> out.string(service));
                 out.varint(ties.ids());
             }
         }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,12 @@ public final class Rejoiner {
     private final Steps steps;
     private final LostReshardings reshardings;
     private final Gathering gathering;
+    private final LossNotice notice = new LossNotice();
+    private final Consumer<String> dropper;
+
+    /** The services whose lost drop this term must finish, and whether it has begun. */
+    private final Map<String, Boolean> lostDrops = new TreeMap<>();
+
     private final long term;
     private final long begunAt;
     private final boolean apart;
@@ -48,13 +55,21 @@ public final class Rejoiner {
     private long seenHeight = -1;
     private @Nullable String obstacle;
 
-    public Rejoiner(Node node, Ledger ledger, Raft raft, Catalogs catalogs, Leaders leaders, Steps steps) {
+    public Rejoiner(
+            Node node,
+            Ledger ledger,
+            Raft raft,
+            Catalogs catalogs,
+            Leaders leaders,
+            Steps steps,
+            Consumer<String> dropper) {
         this.node = node;
         this.ledger = ledger;
         this.raft = raft;
         this.catalogs = catalogs;
         this.leaders = leaders;
         this.steps = steps;
+        this.dropper = dropper;
         this.reshardings = new LostReshardings(node, ledger, catalogs, leaders, steps);
         this.gathering = new Gathering(node, ledger, leaders, steps);
         this.term = raft.term();
@@ -78,8 +93,7 @@ public final class Rejoiner {
             case RejoinNote.Question question when begunAt < question.noticedAt() -> raft.standAgain(false);
             case RejoinNote.Question question -> {
                 if (!HistoryLoss.isUnnoticed(certified.state(), term)) {
-                    long ids = certified.header().tally().ids();
-                    node.send(from, Ties.of(question.noticedAt(), node.group(), certified.state(), ids));
+                    answer(from, question, certified);
                 }
             }
             case Ties ties -> {
@@ -89,6 +103,21 @@ public final class Rejoiner {
                     seenHeight = -1;
                 }
             }
+        }
+    }
+
+    /** Only once it has heard of the loss, or is too late for that. It is asked again. */
+    private void answer(int asker, RejoinNote.Question question, AppliedBlock certified) {
+        Rows state = certified.state();
+        if (LossNotice.newTo(state, question.lost(), node.clock().now()).isEmpty()) {
+            Catalog catalog = Objects.requireNonNullElse(catalogs.of(state), Catalog.EMPTY);
+            long ids = certified.header().tally().ids();
+            node.send(asker, Ties.of(question.noticedAt(), node.group(), state, catalog, ids));
+        } else {
+            steps.take(
+                    "the loss that " + asker + " tells of",
+                    0,
+                    edit -> LossNotice.hear(edit, question.lost(), node.clock().now()));
         }
     }
 
@@ -108,20 +137,26 @@ public final class Rejoiner {
             return;
         }
         gathering.turn();
+        lostDrops.replaceAll((service, begun) -> {
+            if (!begun) {
+                dropper.accept(service);
+            }
+            return true;
+        });
         boolean due = node.timers().isDue(askAt);
         if (due) {
             askAt = node.now() + ASK_AGAIN_MICROS;
             node.timers().wakeAt(askAt);
             var question = new RejoinNote.Question(
-                    HistoryLoss.of(ledger.certified().state()).noticedAt());
+                    HistoryLoss.of(ledger.certified().state()).noticedAt(),
+                    LossNotice.of(ledger.certified().state()));
             silentGroups().forEach(group -> Mover.tell(node, leaders, group, question));
         }
         if (due || seenHeight != ledger.certified().height()) {
             seenHeight = ledger.certified().height();
             if (!reshardings.pursue() && silentGroups().isEmpty()) {
                 // Every frame in which the group serves again must lie after its lost time.
-                steps.take(
-                        "rejoining", HistoryLoss.of(ledger.certified().state()).noticedAt(), this::square);
+                steps.take("rejoining", LossNotice.endOf(ledger.certified().state()), this::square);
             } else if (LostMoves.canClearAlone(ledger.certified().state(), gathering)) {
                 // A move would keep a silent group from being removed.
                 steps.take("rejoining", 0, edit -> LostMoves.clear(edit, node, gathering, _ -> true));
@@ -157,7 +192,7 @@ public final class Rejoiner {
         try {
             new Reconciliation(
                             node, edit, catalog, ledger.tip().header().tally().ids(), others)
-                    .advance(reshardings, gathering);
+                    .advance(reshardings, gathering, notice, service -> lostDrops.putIfAbsent(service, false));
             obstacle = null;
         } catch (Reconciliation.Obstacle e) {
             obstacle = e.getMessage();

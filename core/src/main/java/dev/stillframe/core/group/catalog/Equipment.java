@@ -39,7 +39,12 @@ public final class Equipment {
         Candidates.clear(shared);
         Deployment deployment = Deployment.of(state.get(Deployment.key()));
         if (!deployment.lost().isEmpty()) {
-            shared.put(Deployment.key(), deployment.apart(false).lost(List.of()).toBytes());
+            shared.put(
+                    Deployment.key(),
+                    deployment
+                            .apart(false)
+                            .lost(LostTime.asHeard(deployment.lost()))
+                            .toBytes());
         }
         return rowsOf(shared);
     }
@@ -111,7 +116,9 @@ public final class Equipment {
             Deployment copied = Deployment.of(state.get(Deployment.key()));
             state.put(
                     Deployment.key(),
-                    copied.apart(before.apart()).lost(before.lost()).toBytes());
+                    copied.apart(before.apart())
+                            .lost(LostTime.union(before.lost(), copied.lost()))
+                            .toBytes());
         }
         place.accept(Homes.of(state).withLaterOf(before.homes(), (_, _) -> true));
     }

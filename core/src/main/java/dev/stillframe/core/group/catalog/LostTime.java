@@ -5,19 +5,28 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.TokenMark;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * The frames in which a group may have shown entries that it then lost with its majority.
+ * The frames whose tokens may have seen entries that a group then lost with its majority. That group refuses such tokens.
+ * Every other takes them, and passes the frame on as the {@link TokenMark mark} of the token that it gives back.
  *
- * @param after the stamp of the last block that it kept
+ * <p>Every group has heard of it by its end. So a token that descends from one of the lost history either lies in it or has a mark.
+ *
+ * @param after the stamp of the last block that was kept
+ * @param elsewhere whether this group has only heard of it, and has no shard that it concerns
  */
-public record LostTime(long after, long until) {
-    /** Refuses a token's frame if it lies in any of these times. */
-    public static void requireKept(List<LostTime> times, long token) throws Refusal {
+public record LostTime(long after, long until, boolean elsewhere) {
+    public LostTime(long after, long until) {
+        this(after, until, false);
+    }
+
+    /** Refuses a token if its client has been in one of these times. One with a mark may have been in any frame since that. */
+    public static void requireKept(List<LostTime> times, long frame, long mark) throws Refusal {
         for (LostTime time : times) {
-            if (token > time.after && token <= time.until) {
+            if (!time.elsewhere && time.overlaps(mark == TokenMark.NONE ? frame : mark, frame)) {
                 throw new Refusal(
                         Code.BAD_TOKEN,
                         "a group lost its majority, and perhaps updates that this token has seen: go on without it");
@@ -25,27 +34,72 @@ public record LostTime(long after, long until) {
         }
     }
 
+    /** The mark of the token that answers one with this frame and mark. */
+    public static long markAfter(List<LostTime> times, long frame, long mark) {
+        for (LostTime time : times) {
+            if (mark == TokenMark.NONE && time.overlaps(frame, frame)) {
+                return frame;
+            }
+        }
+        return mark;
+    }
+
     public static List<LostTime> union(List<LostTime> some, List<LostTime> others) {
-        return others.isEmpty()
-                ? some
-                : Stream.concat(some.stream(), others.stream()).distinct().toList();
+        if (others.isEmpty()) {
+            return some;
+        }
+        List<LostTime> all = new ArrayList<>(some);
+        for (LostTime time : others) {
+            if (!time.isAmong(all)) {
+                all.removeIf(time::covers);
+                all.add(time);
+            }
+        }
+        return all;
+    }
+
+    /** Those that concern the group which has this list. */
+    public static List<LostTime> own(List<LostTime> times) {
+        return times.stream().filter(time -> !time.elsewhere).toList();
+    }
+
+    /** The same times, as another group keeps them. */
+    public static List<LostTime> asHeard(List<LostTime> times) {
+        return times.stream()
+                .map(time -> new LostTime(time.after, time.until, true))
+                .toList();
     }
 
     /** Adds times to those of a state's group, and returns whether any was new. */
     public static boolean add(WritableRows state, List<LostTime> times) {
         Deployment before = Deployment.of(state.get(Deployment.key()));
-        if (before.lost().containsAll(times)) {
+        if (times.stream().allMatch(time -> time.isAmong(before.lost()))) {
             return false;
         }
         state.put(Deployment.key(), before.lost(union(before.lost(), times)).toBytes());
         return true;
     }
 
+    public boolean isAmong(List<LostTime> times) {
+        return times.stream().anyMatch(time -> time.covers(this));
+    }
+
+    /** The end of one that lies elsewhere is stored negated. */
     public static LostTime read(Decoder in) {
-        return new LostTime(in.i64(), in.i64());
+        long after = in.i64();
+        long until = in.i64();
+        return new LostTime(after, Math.abs(until), until < 0);
     }
 
     public void write(Encoder out) {
-        out.i64(after).i64(until);
+        out.i64(after).i64(elsewhere ? -until : until);
+    }
+
+    private boolean overlaps(long firstFrame, long lastFrame) {
+        return lastFrame > after && firstFrame <= until;
+    }
+
+    private boolean covers(LostTime other) {
+        return after <= other.after && until >= other.until && (other.elsewhere || !elsewhere);
     }
 }

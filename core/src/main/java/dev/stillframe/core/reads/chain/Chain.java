@@ -87,9 +87,11 @@ public final class Chain {
         return groups.entered().anyMatch(which);
     }
 
-    /** Once it has ended: refuses a token's frame if a group that it entered may have lost what that frame showed. */
-    public void requireKept(long token) throws Refusal {
-        LostTime.requireKept(groups.lost(), token);
+    /** Once it has ended: refuses a token if a group that it entered may have lost what that has seen, or returns the next token's mark. */
+    public long requireKept(long frame, long mark) throws Refusal {
+        List<LostTime> lost = groups.lost();
+        LostTime.requireKept(lost, frame, mark);
+        return LostTime.markAfter(lost, frame, mark);
     }
 
     /** Why its deadline was missed, as far as can be told. */

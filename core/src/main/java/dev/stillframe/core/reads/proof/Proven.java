@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * An answer that wants a proof, with all that its read saw.
  *
  * @param rowBytes about the size of the rows that it read
+ * @param mark that of the answer's token
  * @param trace the {@link TraceDigest} of the answer's trace, if it has one
  * @param runAgain if given, is called in the place of a response once a group no longer has the frame
  */
@@ -23,6 +24,7 @@ public record Proven(
         List<Reading> readings,
         long rowBytes,
         Answer answer,
+        long mark,
         byte @Nullable [] trace,
         @Nullable Runnable runAgain) {
     /** Small rows add little to a proof's work, and count as none. */

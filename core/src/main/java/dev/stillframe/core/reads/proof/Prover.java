@@ -50,6 +50,7 @@ final class Prover {
         final Proof.Call call;
         final Terms terms;
         final Answer answer;
+        final long mark;
         final int width;
         final byte @Nullable [] trace;
         final Consumer<Response> done;
@@ -67,6 +68,7 @@ final class Prover {
             this.call = call;
             this.terms = read.terms();
             this.answer = read.answer();
+            this.mark = read.mark();
             this.width = width;
             this.trace = read.trace();
             this.runAgain = read.runAgain();
@@ -211,7 +213,7 @@ final class Prover {
 
     private void sign(long id, Proving proving) {
         long frame = proving.terms.frame();
-        String token = tokens.issue(frame);
+        String token = tokens.issue(frame, proving.mark);
         proving.found.sort(Comparator.comparingInt(Evidence::group));
         node.host()
                 .proofWorker()

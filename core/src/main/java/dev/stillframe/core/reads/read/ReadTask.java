@@ -24,6 +24,7 @@ import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.call.TokenMark;
 import dev.stillframe.core.runtime.frame.Choice;
 import dev.stillframe.core.runtime.frame.Verdict;
 import dev.stillframe.core.runtime.metrics.Counter;
@@ -79,6 +80,10 @@ final class ReadTask extends Task {
     private final Request request;
     private State state = State.NEW;
     private long token;
+
+    /** That of the token which the last run's response gives. */
+    private long mark;
+
     private @Nullable Choice choice;
     private Verdict verdict = Verdict.WAIT;
     private @Nullable Chain chain;
@@ -308,7 +313,7 @@ final class ReadTask extends Task {
             refuse(failure);
         } else {
             if (token != 0) {
-                ran.requireKept(token);
+                mark = ran.requireKept(token, TokenMark.of(request.token()));
             }
             response = responseOf(ran);
             follow(choice().judge(ran.heights()));
@@ -323,7 +328,7 @@ final class ReadTask extends Task {
     private Response responseOf(Chain ran) throws Refusal {
         Failure failure = ran.failure();
         JsonOutput.Text position =
-                out -> lane.tokens.writeJson(ran.heights(), ran.terms().frame(), out);
+                out -> lane.tokens.writeJson(ran.heights(), ran.terms().frame(), 0, mark, out);
         if (failure != null) {
             return failure.wasThrown() ? failure.at(position) : failure;
         }
@@ -352,7 +357,15 @@ final class ReadTask extends Task {
         if (request.proof() && replied.response() instanceof Answer answer) {
             Runnable runAgain = movedOn ? null : () -> lane.post(this::proveLaterFrame);
             Proven proven = new Proven(
-                    request, ran.terms(), ran.heights(), ran.readings(), ran.rowBytes(), answer, traceDigest, runAgain);
+                    request,
+                    ran.terms(),
+                    ran.heights(),
+                    ran.readings(),
+                    ran.rowBytes(),
+                    answer,
+                    mark,
+                    traceDigest,
+                    runAgain);
             proving = proven;
             reads.beingProved.add(proven);
             if (!Memory.isSmall(proven.rowBytes())) {

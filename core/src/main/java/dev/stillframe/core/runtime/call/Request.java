@@ -145,9 +145,9 @@ public record Request(
                 : "the caller allowed " + deadlineMs + " ms";
     }
 
-    /** The same call, addressed to one shard. */
+    /** The same call, addressed to one shard. Its leader needs the token only for its mark. */
     public Request to(String shard) {
-        return copy(shard, null, callId, settles);
+        return copy(shard, TokenMark.of(token) == TokenMark.NONE ? null : token, callId, settles);
     }
 
     /** The same update, as a try of a call with this id. */

@@ -7,6 +7,7 @@ import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.TokenMark;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Base64;
@@ -20,7 +21,6 @@ public final class Tokens {
     private static final int VERSION = 1;
     private static final int SIGNED_BYTES = 9;
     private static final int TOKEN_BYTES = 24;
-    private static final int TOKEN_CHARS = 32;
 
     private final Supplier<Secrets> secrets;
     private Secrets keyed;
@@ -47,9 +47,15 @@ public final class Tokens {
     public String issue(long frame) {
         if (frame != lastFrame) {
             lastFrame = frame;
-            lastToken = Base64.getUrlEncoder().encodeToString(sign(frame));
+            lastToken = Base64.getUrlEncoder().encodeToString(sign(frame, TokenMark.NONE));
         }
         return lastToken;
+    }
+
+    public String issue(long frame, long mark) {
+        return mark == TokenMark.NONE
+                ? issue(frame)
+                : Base64.getUrlEncoder().encodeToString(sign(frame, mark)) + TokenMark.text(mark);
     }
 
     /** The token's frame, or 0 for no token. */
@@ -62,7 +68,8 @@ public final class Tokens {
             throw new Refusal(Code.BAD_TOKEN, "this is not a token: send back the \"token\" of an answer, unchanged");
         }
         long frame = frameIn(bytes);
-        if (!MessageDigest.isEqual(bytes, sign(frame)) && !isOfAnotherSecret(bytes, frame)) {
+        long mark = TokenMark.of(token);
+        if (!MessageDigest.isEqual(bytes, sign(frame, mark)) && !isOfAnotherSecret(bytes, frame, mark)) {
             throw new Refusal(
                     Code.BAD_TOKEN,
                     "this cluster did not issue the token: it was altered, or is from another cluster or from before a restore");
@@ -78,17 +85,17 @@ public final class Tokens {
 
     /** Writes the fields that every answer has after its result, each after its comma. */
     public void writeJson(Heights heights, long frame, JsonOutput out) {
-        writeJson(heights, frame, frame, out);
+        writeJson(heights, frame, frame, TokenMark.NONE, out);
     }
 
-    /** The same, for a caller that has seen a frame which may be later, and whose token must not go back. */
-    public void writeJson(Heights heights, long frame, long seen, JsonOutput out) {
+    /** The same, for a caller that has seen a frame which may be later, and whose token must not go back, and keep its mark. */
+    public void writeJson(Heights heights, long frame, long seen, long mark, JsonOutput out) {
         out.bare(",\"heights\":");
         heights.writeJson(out);
         out.bare(",\"frame\":\"");
         out.number(frame);
         out.bare("\",\"token\":\"");
-        out.bare(issue(Math.max(frame, seen)));
+        out.bare(issue(Math.max(frame, seen), mark));
         out.write('"');
     }
 
@@ -98,28 +105,34 @@ public final class Tokens {
 
     private static byte[] decode(String token) {
         try {
-            return token.length() == TOKEN_CHARS ? Base64.getUrlDecoder().decode(token) : new byte[0];
+            return token.length() == TokenMark.START || TokenMark.of(token) != TokenMark.NONE
+                    ? Base64.getUrlDecoder().decode(token.substring(0, TokenMark.START))
+                    : new byte[0];
         } catch (IllegalArgumentException e) {
             return new byte[0];
         }
     }
 
-    private boolean isOfAnotherSecret(byte[] token, long frame) {
-        return keyed.vouchingFor(frame).anyMatch(secret -> MessageDigest.isEqual(token, sign(macOf(secret), frame)));
+    private boolean isOfAnotherSecret(byte[] token, long frame, long mark) {
+        return keyed.vouchingFor(frame)
+                .anyMatch(secret -> MessageDigest.isEqual(token, sign(macOf(secret), frame, mark)));
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private byte[] sign(long frame) {
+    private byte[] sign(long frame, long mark) {
         if (secrets.get() != keyed) {
             keyed = secrets.get();
             mac = macOf(keyed.current());
         }
-        return sign(mac, frame);
+        return sign(mac, frame, mark);
     }
 
-    private static byte[] sign(Mac mac, long frame) {
+    private static byte[] sign(Mac mac, long frame, long mark) {
         Encoder out = new Encoder(TOKEN_BYTES).u8(VERSION).i64(frame);
         mac.update(out.buffer(), 0, SIGNED_BYTES);
+        if (mark != TokenMark.NONE) {
+            mac.update(new Encoder().i64(mark).toBytes());
+        }
         return out.raw(mac.doFinal(), 0, TOKEN_BYTES - SIGNED_BYTES).toBytes();
     }
 }

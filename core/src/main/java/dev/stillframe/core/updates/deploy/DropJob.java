@@ -14,6 +14,7 @@ import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
 import dev.stillframe.core.updates.lead.Ticket;
 import dev.stillframe.core.updates.mail.DroppedMail;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One group's part in dropping a removed table or service. It deletes a few rows in each block, so updates go on. */
@@ -63,26 +64,35 @@ public final class DropJob implements Job {
             cut.whenDiscarded(() -> begun = false);
         }
         cut.want();
+        return !purgeSome(cut, name) && dropMail(cut);
+    }
+
+    /** Deletes a few rows of the dropped tables with a name, or returns false if there are none. */
+    static boolean purgeSome(BlockBuilder cut, String name) {
+        Rows state = cut.run().state();
         Leftovers leftovers = Leftovers.of(state);
         Leftovers.Table table = leftovers.tablesNamed(name).stream()
                 .filter(Leftovers.Table::dropped)
                 .findFirst()
                 .orElse(null);
         if (table == null) {
-            return dropMail(cut, leftovers);
+            return false;
         }
         cut.add(new Item.Purge(table.prefix(), ROWS_PER_BLOCK));
         if (!table.hasRows(state)) {
             cut.add(new Item.Leave(leftovers.without(table)));
         }
-        return false;
+        return true;
     }
 
-    private boolean dropMail(BlockBuilder cut, Leftovers leftovers) {
-        Leftovers.Service service = leftovers.services().stream()
+    static Optional<Leftovers.Service> droppedService(Rows state, String name) {
+        return Leftovers.of(state).services().stream()
                 .filter(removed -> removed.name().equals(name) && removed.dropped())
-                .findAny()
-                .orElse(null);
+                .findAny();
+    }
+
+    private boolean dropMail(BlockBuilder cut) {
+        Leftovers.Service service = droppedService(cut.run().state(), name).orElse(null);
         if (service != null) {
             // One can have begun only if the reservation has lapsed.
             if (!Rearrangements.of(cut.run().state()).isEmpty()) {

@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Regime;
@@ -340,7 +341,9 @@ public final class BlockBuilder {
             case Failure thrown -> thrown;
             case Result.Value value -> new Answer(value.bytes());
         };
-        var place = new Settled.Place(receipt.group(), receipt.height(), receipt.reads());
+        long mark = LostTime.markAfter(
+                run.catalog().lost(), ticket.forward().after(), ticket.forward().tokenMark());
+        var place = new Settled.Place(receipt.group(), receipt.height(), receipt.reads(), mark);
         wantSeal(receipt.stamp());
         keptBytes += receipt.result().size();
         whenLogged(() -> leading.replies().hold(ticket, receipt.stamp(), response, place));

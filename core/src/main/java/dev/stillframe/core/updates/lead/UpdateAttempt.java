@@ -157,10 +157,10 @@ public final class UpdateAttempt {
     }
 
     /** Once it is ready: refuses a token's frame if this group, or one that it read, may have lost what that frame showed. */
-    public void requireKept(BlockBuilder cut, long token) throws Refusal {
-        LostTime.requireKept(cut.run().catalog().lost(), token);
+    public void requireKept(BlockBuilder cut, long token, long mark) throws Refusal {
+        LostTime.requireKept(cut.run().catalog().lost(), token, mark);
         for (Conclusion answer : used) {
-            LostTime.requireKept(answer.lost(), token);
+            LostTime.requireKept(answer.lost(), token, mark);
         }
     }
 

@@ -12,9 +12,13 @@ import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.updates.block.Inputs;
+import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.LeaderContext;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,9 @@ public final class DroppedMail {
     private final LeaderContext leading;
     private final Leftovers.Service service;
 
+    /** For each queue from the service, the last message that has no callback any more. */
+    private final Map<Channel, Long> unhooked = new HashMap<>();
+
     private Timer.@Nullable Place nextTimer = Timer.Place.FIRST;
     private @Nullable FailedMessage lastFailed;
     private boolean failedAreGone;
@@ -38,6 +45,56 @@ public final class DroppedMail {
 
     /** Does some more, and returns whether nothing is left. */
     public boolean advance(BlockBuilder cut) {
+        return clearRows(cut) && drainQueues(cut);
+    }
+
+    /** The same for a group that is apart, and so sends nothing. The other groups have finished the drop. */
+    public boolean advanceAlone(BlockBuilder cut) {
+        return clearRows(cut) && Channel.all(cut.run().state()).stream().allMatch(channel -> settle(cut, channel));
+    }
+
+    /** Returns whether a queue holds nothing more that could reach a new service of this name. */
+    private boolean settle(BlockBuilder cut, Channel channel) {
+        Rows state = cut.run().state();
+        Channel.Backlog backlog = channel.backlog(state);
+        if (isOwn(cut, channel.to())) {
+            List<Message> page = channel.page(state, backlog.pruned(), backlog.sent());
+            if (page.isEmpty()) {
+                return true;
+            }
+            // A receiver in another group has failed them already.
+            boolean here = cut.run().catalog().groupOf(channel.to(), backlog.group())
+                    == leading.node().group();
+            page.stream()
+                    .filter(message -> here && !channel.received(state).has(message.name()))
+                    .forEach(message -> cut.add(
+                            new Item.Delivery(message, new Inputs(cut.stamp(), null, List.of(), dropped())), null));
+            cut.add(new Item.Prune(channel, page.getLast().sequence()));
+            return false;
+        }
+        if (!isOwn(cut, channel.from())) {
+            return true;
+        }
+        // What it has sent still runs, but its callbacks are gone.
+        long after = Math.max(backlog.pruned(), unhooked.getOrDefault(channel, 0L));
+        List<Message> page = channel.page(state, after, backlog.sent());
+        if (page.isEmpty()) {
+            return true;
+        }
+        page.stream()
+                .filter(message -> message.letter().callback() != null)
+                .forEach(message -> channel.dropCallback(cut.writes(), message));
+        unhooked.put(channel, page.getLast().sequence());
+        cut.whenDiscarded(unhooked::clear);
+        return false;
+    }
+
+    private Failure dropped() {
+        return new Failure(Code.NOT_FOUND, "the service " + service.name() + " was dropped");
+    }
+
+    /** Does some more for the timers and the failed messages, and returns whether none was left. */
+    private boolean clearRows(BlockBuilder cut) {
         Timer.Place timer = nextTimer;
         FailedMessage failed = lastFailed;
         boolean gone = failedAreGone;
@@ -51,7 +108,7 @@ public final class DroppedMail {
         } else if (!gone) {
             failedAreGone = removeFailed(cut);
         }
-        return timer == null && gone && drainQueues(cut);
+        return timer == null && gone;
     }
 
     /** Returns where to go on, or null at the end. */
@@ -98,10 +155,10 @@ public final class DroppedMail {
 
     /** A group can be removed only if it has received nothing, so none of these has been handled. */
     private void failUnsent(BlockBuilder cut, Channel channel, Channel.Backlog backlog) {
-        var failure = new Failure(Code.NOT_FOUND, "the service " + service.name() + " was dropped");
+
         for (Message message : channel.page(cut.run().state(), backlog.pruned(), backlog.sent())) {
             channel.takeBack(cut.writes(), message.sequence());
-            Letter answer = message.letter().answer(service.name(), failure);
+            Letter answer = message.letter().answer(service.name(), dropped());
             if (answer != null) {
                 Mail.post(
                         leading,

@@ -239,7 +239,7 @@ final class CallJob implements Job {
         if (ready == null || cut.holdsMessagesOf(ready.execution())) {
             return false;
         }
-        trial.requireKept(cut, ticket.forward().after());
+        trial.requireKept(cut, ticket.forward().after(), ticket.forward().tokenMark());
         StateQuota.checkCall(leading, cut, ready);
         if (key != null) {
             cut.keyRoom().checkAfterRun(request.service(), ready);

@@ -42,6 +42,7 @@ import dev.stillframe.core.updates.block.ReceiptIndex;
 import dev.stillframe.core.updates.deploy.DeployJob;
 import dev.stillframe.core.updates.deploy.DropJob;
 import dev.stillframe.core.updates.deploy.Erasing;
+import dev.stillframe.core.updates.deploy.LostDropJob;
 import dev.stillframe.core.updates.deploy.RenewalJob;
 import dev.stillframe.core.updates.deploy.Rereads;
 import dev.stillframe.core.updates.deploy.ReserveJob;
@@ -192,7 +193,14 @@ public final class Proposer {
                 KeyInheritance::bytesForEveryHeir);
         this.mover = new Mover(node, ledger, parts.leaders(), steps, hold, leading.courier()::rearranged);
         this.resharder = new Resharder(node, ledger, parts.catalogs(), parts.leaders(), steps);
-        this.rejoiner = new Rejoiner(node, ledger, raft, parts.catalogs(), parts.leaders(), steps);
+        this.rejoiner = new Rejoiner(
+                node,
+                ledger,
+                raft,
+                parts.catalogs(),
+                parts.leaders(),
+                steps,
+                service -> turnstile.pass(() -> add(new LostDropJob(leading, service))));
     }
 
     public Replies replies() {

@@ -3,6 +3,7 @@ package dev.stillframe.core.updates.submit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.call.TokenMark;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.updates.block.Identity;
@@ -33,6 +34,15 @@ public record Forward(
                 in.varint(),
                 in.below(topology.nodes()),
                 Command.read(in));
+    }
+
+    /** The {@link TokenMark} of a client's token, whose frame is {@link #after}. */
+    public long tokenMark() {
+        return switch (command) {
+            case Command.Call call -> TokenMark.of(call.request().token());
+            case Command.Recall recall -> TokenMark.of(recall.request().token());
+            default -> TokenMark.NONE;
+        };
     }
 
     @Override

@@ -32,8 +32,8 @@ public record Settled(
         Response response,
         @Nullable Place place,
         int movedTo) implements LinkMessage {
-    /** An update's group and height, and where its reads ran if it made any. */
-    public record Place(int group, long height, @Nullable ReadFrame reads) {}
+    /** An update's group and height, where its reads ran if it made any, and the mark of the reply's token. */
+    public record Place(int group, long height, @Nullable ReadFrame reads, long mark) {}
 
     public Settled(Identity.Attempt attempt, long term, long stamp, Response response) {
         this(attempt, term, stamp, response, null, Topology.NO_GROUP);
@@ -45,7 +45,10 @@ public record Settled(
                 in.varint(),
                 in.i64(),
                 Response.read(in),
-                in.bool() ? new Place(in.below(Topology.MOST_GROUPS), in.varint(), ReadFrame.readOptional(in)) : null,
+                in.bool()
+                        ? new Place(
+                                in.below(Topology.MOST_GROUPS), in.varint(), ReadFrame.readOptional(in), in.varint())
+                        : null,
                 in.below(Topology.MOST_GROUPS + 1) - 1);
     }
 
@@ -60,6 +63,7 @@ public record Settled(
         out.bool(place != null);
         if (place != null) {
             ReadFrame.writeOptional(place.reads(), out.varint(place.group()).varint(place.height()));
+            out.varint(place.mark());
         }
         out.varint(movedTo + 1L);
     }
@@ -73,7 +77,7 @@ public record Settled(
         JsonOutput.Text position = out -> {
             Heights heights = new Heights(0);
             heights.add(where.group(), where.height());
-            tokens.writeJson(heights, stamp, seen, out);
+            tokens.writeJson(heights, stamp, seen, where.mark(), out);
             if (where.reads() != null) {
                 where.reads().writeJson(out);
             }

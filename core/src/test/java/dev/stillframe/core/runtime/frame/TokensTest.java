@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.TokenMark;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
@@ -35,6 +36,21 @@ class TokensTest {
         assertThat(new Tokens(() -> Secrets.of("the secret".getBytes(UTF_8))).frameOf(token))
                 .isEqualTo(FRAME);
         assertThat(tokens.frameOf(null)).isZero();
+    }
+
+    @Test
+    void aMarkCanBeNeitherChangedNorAdded() throws Refusal {
+        String marked = tokens.issue(FRAME, 0xabc);
+
+        assertThat(tokens.frameOf(marked)).isEqualTo(FRAME);
+        assertThat(Tokens.claimedFrameOf(marked)).isEqualTo(FRAME);
+        assertThat(TokenMark.of(marked)).isEqualTo(0xabc);
+        for (String base : List.of(token, marked.substring(0, TokenMark.START))) {
+            assertBad(base + TokenMark.text(0xabd));
+            assertBad(base + TokenMark.text(0));
+            assertBad(base + "z".repeat(16));
+        }
+        assertBad(marked.substring(0, TokenMark.START));
     }
 
     @Test

@@ -1,0 +1,68 @@
+package dev.stillframe.core.across.rejoin;
+
+import dev.stillframe.core.across.move.Steps;
+import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.LostTime;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Gets every other group to hear of a {@link LostTime} before it ends. The group that is apart sets the end a little ahead, the
+ * others take it only while it still is, and if one was too late the end moves on.
+ */
+final class LossNotice {
+    static final long FIRST_LEAD_MICROS = 1_000_000;
+    private static final long LONGEST_LEAD_MICROS = 16_000_000;
+
+    private long leadMicros = FIRST_LEAD_MICROS;
+
+    /** What a group has to tell. */
+    static List<LostTime> of(Rows state) {
+        return LostTime.asHeard(ownOf(state));
+    }
+
+    /** When the last of the group's own lost times ends. It must serve in no frame before. */
+    static long endOf(Rows state) {
+        return ownOf(state).stream().mapToLong(LostTime::until).max().orElse(0);
+    }
+
+    /** Those that a group lacks, and is in time to hear. */
+    static List<LostTime> newTo(Rows state, List<LostTime> told, long now) {
+        List<LostTime> known = Deployment.of(state.get(Deployment.key())).lost();
+        return told.stream()
+                .filter(time -> now < time.until() && !time.isAmong(known))
+                .toList();
+    }
+
+    /** {@code now} is no earlier than the block's stamp. */
+    static void hear(Steps.Edit edit, List<LostTime> told, long now) {
+        if (LostTime.add(edit.state(), newTo(edit.state(), told, now))) {
+            edit.place(Homes.of(edit.state()));
+        }
+    }
+
+    /** Returns whether all the others have heard. If not, it gives them more time where that is up. */
+    boolean isHeardBy(Collection<Ties> others, WritableRows state, long noticedAt, long now) {
+        List<LostTime> unheard = of(state).stream()
+                .filter(time -> time.until() >= noticedAt)
+                .filter(time -> !others.stream()
+                        .allMatch(ties -> time.isAmong(ties.deployment().lost())))
+                .toList();
+        List<LostTime> longer = unheard.stream()
+                .filter(time -> time.until() <= now)
+                .map(time -> new LostTime(time.after(), now + leadMicros))
+                .toList();
+        if (LostTime.add(state, longer)) {
+            leadMicros = Math.min(2 * leadMicros, LONGEST_LEAD_MICROS);
+        }
+        return unheard.isEmpty();
+    }
+
+    private static List<LostTime> ownOf(Rows state) {
+        return LostTime.own(Deployment.of(state.get(Deployment.key())).lost());
+    }
+}

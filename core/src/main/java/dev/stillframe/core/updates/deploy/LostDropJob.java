@@ -1,0 +1,50 @@
+package dev.stillframe.core.updates.deploy;
+
+import dev.stillframe.core.group.catalog.Condemned;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.mail.DroppedMail;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finishes the drop of a service in a group that is apart, and has lost the end of that drop. The service's {@link Condemned} mark
+ * has barred its return here, so all that the group holds of it is old. The mark goes last, so a new leader begins again.
+ */
+public final class LostDropJob implements Job {
+    private final LeaderContext leading;
+    private final String name;
+    private @Nullable DroppedMail mail;
+
+    public LostDropJob(LeaderContext leading, String name) {
+        this.leading = leading;
+        this.name = name;
+    }
+
+    @Override
+    public boolean attempt(BlockBuilder cut) {
+        Rows state = cut.run().state();
+        if (!Condemned.has(state, name)) {
+            return true;
+        }
+        cut.want();
+        Leftovers dropped = Leftovers.of(state).drop(name);
+        if (!dropped.equals(Leftovers.of(state))) {
+            cut.add(new Item.Leave(dropped));
+        }
+        if (DropJob.purgeSome(cut, name)) {
+            return false;
+        }
+        mail = mail != null
+                ? mail
+                : new DroppedMail(leading, DropJob.droppedService(state, name).orElseThrow());
+        if (!mail.advanceAlone(cut)) {
+            return false;
+        }
+        Condemned.remove(cut.writes(), name);
+        return true;
+    }
+}
