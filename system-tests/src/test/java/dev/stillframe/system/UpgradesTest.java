@@ -34,16 +34,19 @@ class UpgradesTest {
     }
 
     @Test
-    void aFieldCannotReturnWithOtherConstantsWhileARowHasTheOldOnes() throws IOException {
+    void aFieldThatHoldsDataGoesOnlyByBeingErasedAndMayThenReturnWithOtherConstants() throws IOException {
         deploy(users("tiers", "record User(String name, Tier tier) {} enum Tier { GOLD }"));
         call("update/tiers/put", "{\"name\": \"ann\", \"tier\": \"GOLD\"}");
-        deploy(users("tiers", "record User(String name) {}"));
+        byte[] without = users("tiers", "record User(String name) {}");
         byte[] returning = users("tiers", "record User(String name, Tier tier) {} enum Tier { BASIC }");
 
         assertThatThrownBy(() -> deploy(returning)).hasMessageContainingAll("tiers.users", "GOLD");
-        assertThat(call("read/tiers/get", "\"ann\"")).contains("ann");
+        assertThatThrownBy(() -> deploy(without)).hasMessageContainingAll("tiers.users", "--erase User.tier");
+        assertThat(call("read/tiers/get", "\"ann\"")).contains("GOLD");
 
-        call("update/tiers/renew", "{\"name\": \"ann\"}");
+        Path jar = Files.write(dir.resolve("without.jar"), without);
+        Cli.run("deploy", jar, "--cluster", dir.resolve("cluster"), "--erase", "User.tier")
+                .output();
         deploy(returning);
         assertThat(call("read/tiers/get", "\"ann\"")).contains("\"tier\":null");
     }
@@ -73,10 +76,11 @@ class UpgradesTest {
                 """;
         deploy(users("timed", "record User(String name, Tier tier) {} enum Tier { GOLD }" + later));
         call("update/timed/later", "{\"name\": \"ann\", \"tier\": \"GOLD\"}");
-        deploy(users("timed", "record User(String name) {}" + later));
+        byte[] without = users("timed", "record User(String name) {}" + later);
         byte[] returning = users("timed", "record User(String name, Tier tier) {} enum Tier { BASIC }" + later);
 
         assertThatThrownBy(() -> deploy(returning)).hasMessageContainingAll("timed.put", "message", "GOLD");
+        assertThatThrownBy(() -> deploy(without)).hasMessageContainingAll("timed.put", "message", "User.tier");
     }
 
     @Test
@@ -121,7 +125,6 @@ class UpgradesTest {
                     %s
                     static final Table<String, User> USERS = Table.of("users", String.class, User.class);
                     @Exposed public static void put(Update cx, User user) { cx.put(USERS, user.name(), user); }
-                    @Exposed public static void renew(Update cx, User user) { cx.delete(USERS, user.name()); put(cx, user); }
                     @Exposed public static Optional<User> get(Read cx, String name) { return cx.get(USERS, name); }
                 }
                 """.formatted(name, types));

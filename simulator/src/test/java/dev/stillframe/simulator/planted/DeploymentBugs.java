@@ -51,8 +51,8 @@ final class DeploymentBugs {
                             "updates/deploy/Reread.java",
                             "rows -> !rows.isEmpty(),",
                             "rows -> rows.size() == PAGE_ROWS,"),
-                    "StoredFieldsTest",
-                    "aRollbackIsRefusedAndItsAdviceBringsTheOldLogicBack"),
+                    "StoredDataTest",
+                    "oneRowAmongManyKeepsOutAVersionThatCannotReadIt"),
             new ScriptedBug(
                     new PlantedBug(
                             "A lost constant is not looked for in keys",
@@ -67,8 +67,8 @@ final class DeploymentBugs {
                             "codec/Evolution.java",
                             "|| !TypeShape.of(reader).equals(TypeShape.of(other))",
                             ""),
-                    "StoredDataTest",
-                    "oneRowAmongManyKeepsOutAVersionThatCannotReadIt"),
+                    "StoredFieldsTest",
+                    "aRollbackIsRefusedAndItsAdviceBringsTheOldLogicBack"),
             new ScriptedBug(
                     new PlantedBug(
                             "A deployment does not read messages again",

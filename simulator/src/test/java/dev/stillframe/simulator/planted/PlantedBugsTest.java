@@ -28,11 +28,6 @@ class PlantedBugsTest {
                     "if (StoredFields.holdsUnknown(type.codec(), value))",
                     "if (value == null)"),
             new PlantedBug(
-                    "A message's new field is dropped by a group that has yet to switch",
-                    "updates/block/KnownFields.java",
-                    "if (!StoredFields.holdsUnknown(type.codec(), value))",
-                    "if (value != null)"),
-            new PlantedBug(
                     "An erased field is forgotten before it is swept",
                     "updates/deploy/Erasing.java",
                     "standing.plus(added).store(",

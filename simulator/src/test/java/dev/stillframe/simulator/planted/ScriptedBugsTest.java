@@ -23,6 +23,7 @@ class ScriptedBugsTest {
     private static final List<ScriptedBug> CASES = Stream.of(
                     DeploymentBugs.ALL,
                     FeedBugs.ALL,
+                    FieldBugs.ALL,
                     FrameBugs.ALL,
                     GroupBugs.ALL,
                     HistoryBugs.ALL,
