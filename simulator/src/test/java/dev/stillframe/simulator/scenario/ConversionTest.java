@@ -2,7 +2,6 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
@@ -11,11 +10,9 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.StateKeys;
-import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedBackup;
@@ -62,7 +59,7 @@ class ConversionTest {
     void everyKeyMessageAndRowOutlastsFaultsInTheMiddle(long seed) {
         var random = new SplittableRandom(seed);
         SimulatedCluster cluster =
-                withKeys(random.nextInt(3) == 0 ? 1 : 3, Limits.DEFAULTS, seed).stopped(1);
+                withKeys(random.nextInt(3) == 0 ? 1 : 3, Limits.DEFAULTS, seed).stopped(_ -> 1);
         var stage = new Stage(cluster);
         Map<Stage.Reply, Integer> retries = new LinkedHashMap<>();
         List<Stage.Reply> reads = new ArrayList<>();
@@ -149,17 +146,21 @@ class ConversionTest {
 
     @Test
     void aGroupThatWentOnAfterAForcedElectionRejoinsWithNoTimeLost() {
-        SimulatedCluster cluster =
-                new FirstRelease(JAR, 2).update("accounts.add", 0, "k").stopped(Raft.TERMS_IN_ERA);
-        cluster.machines().forEach(Machine::start);
-        cluster.awaitReady();
-        long frame = cluster.machine(0).clocks().trueWallMicros() - 4_000_000;
+        var stage = new Stage(new FirstRelease(JAR, 2)
+                .update("accounts.add", 0, "k")
+                .stopped(group -> group == 0 ? Raft.TERMS_IN_ERA : 1));
+        stage.cluster.group(1).forEach(Machine::start);
+        stage.runFor(3_000);
+        int inSecondGroup = IntStream.range(0, ACCOUNTS)
+                .filter(id -> stage.update(3, "accounts-1.add", id).code().equals("ok"))
+                .findFirst()
+                .orElseThrow();
+        String token = stage.update(3, "accounts.add", inSecondGroup).body().get("token").asText();
 
-        Rows state =
-                Founding.checkpointOf(cluster.machine(0).replica().founding()).state();
-        assertThat(Deployment.of(state.get(Deployment.key())).lost())
-                .noneMatch(lost -> lost.after() < frame && frame <= lost.until());
-        assertThat(new Stage(cluster).update(0, "accounts.add", 0).code()).isEqualTo("ok");
+        stage.cluster.group(0).forEach(Machine::start);
+        stage.cluster.awaitReady();
+
+        assertThat(stage.readAfter(token, 0, "audit.seen", "{}").code()).isEqualTo("ok");
     }
 
     private static FirstRelease withKeys(int replicas, Limits limits, long seed) {

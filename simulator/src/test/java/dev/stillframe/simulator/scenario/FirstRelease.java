@@ -1,4 +1,5 @@
 package dev.stillframe.simulator.scenario;
+import java.util.function.IntToLongFunction;
 
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
@@ -125,12 +126,13 @@ final class FirstRelease {
         stamp += BLOCK_MICROS;
     }
 
-    /** Puts the logs on the disks, as a leader of some term left them. Every machine is still down. */
-    SimulatedCluster stopped(long term) {
+    /** Puts the logs on the disks, as each group's leader of some term left them. Every machine is still down. */
+    SimulatedCluster stopped(IntToLongFunction termOfGroup) {
         endBlocks();
         for (Machine machine : cluster.machines()) {
-            try {
-                Log log = Log.open(machine.drive(), AT_ONCE, 0, 0, Long.MAX_VALUE, machine.node(), false);
+            long term = termOfGroup.applyAsLong(machine.group());
+try {
+Log log = Log.open(machine.drive(), AT_ONCE, 0, 0, Long.MAX_VALUE, machine.node(), false);
                 log.setVote(new Vote(term, Vote.NOBODY, false));
                 logs.get(machine.group()).forEach(payload -> log.append(term, payload));
                 while (log.durableIndex() < log.entries().lastIndex()) {
@@ -144,7 +146,7 @@ final class FirstRelease {
     }
 
     Stage start() {
-        stopped(1).machines().forEach(Machine::start);
+        stopped(_ -> 1).machines().forEach(Machine::start);
         cluster.awaitReady();
         return new Stage(cluster);
     }
