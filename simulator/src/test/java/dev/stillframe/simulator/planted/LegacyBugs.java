@@ -7,6 +7,14 @@ final class LegacyBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "A new group with no applications denies a service",
+                            "group/catalog/Catalog.java",
+                            "&& !founded &&",
+                            "&& founded &&"),
+                    "GrowingTest",
+                    "anUnmarkedGroupWithNoApplicationsDeniesNoServiceEither"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Conversion: it ends after its first block",
                             "legacy/Conversion.java",
                             "if (advance(run))",

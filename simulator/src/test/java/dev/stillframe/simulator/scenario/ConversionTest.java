@@ -155,7 +155,10 @@ class ConversionTest {
                 .filter(id -> stage.update(3, "accounts-1.add", id).code().equals("ok"))
                 .findFirst()
                 .orElseThrow();
-        String token = stage.update(3, "accounts.add", inSecondGroup).body().get("token").asText();
+        String token = stage.update(3, "accounts.add", inSecondGroup)
+                .body()
+                .get("token")
+                .asText();
 
         stage.cluster.group(0).forEach(Machine::start);
         stage.cluster.awaitReady();

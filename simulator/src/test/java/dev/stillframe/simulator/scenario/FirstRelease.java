@@ -1,5 +1,4 @@
 package dev.stillframe.simulator.scenario;
-import java.util.function.IntToLongFunction;
 
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 
 /** Writes the logs of commands that release 0.1.0 would have left. A cluster replays and converts them when it starts. */
 final class FirstRelease {
@@ -131,8 +131,8 @@ final class FirstRelease {
         endBlocks();
         for (Machine machine : cluster.machines()) {
             long term = termOfGroup.applyAsLong(machine.group());
-try {
-Log log = Log.open(machine.drive(), AT_ONCE, 0, 0, Long.MAX_VALUE, machine.node(), false);
+            try {
+                Log log = Log.open(machine.drive(), AT_ONCE, 0, 0, Long.MAX_VALUE, machine.node(), false);
                 log.setVote(new Vote(term, Vote.NOBODY, false));
                 logs.get(machine.group()).forEach(payload -> log.append(term, payload));
                 while (log.durableIndex() < log.entries().lastIndex()) {

@@ -115,6 +115,15 @@ class GrowingTest {
         assertThat(late.update(3, "nobody.add", 0).code()).isEqualTo("not_found");
     }
 
+    /** Release 0.2.0 did not mark a new group as waiting for its applications. */
+    @Test
+    void anUnmarkedGroupWithNoApplicationsDeniesNoServiceEither() {
+        var young = new Stage(JAR, 1);
+        addGroupThatTheFirstLeaderCannotReach(young.cluster);
+
+        assertThat(young.update(3, "counts.add", 0).code()).isEqualTo("unavailable");
+    }
+
     @Test
     void aNewGroupThatMissedALaterDeploymentDeniesNothingThatItAdded() {
         var young = new Stage(JAR, 2);
