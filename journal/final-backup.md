@@ -53,4 +53,13 @@ such a disk rejoins beside the present file. The first cannot be reached by any 
 
 ## Cost
 
+With two groups on loopback, in one run each on a busy machine:
+
+| | 216 KB | 191 MB |
+|---|--:|--:|
+| The command's start and the trial, while updates go on | 1.8 s | 4.8 s |
+| From the stop to a checked backup | 0.4 s | 2.5 s |
+| `restore --replicas 3` | 1.7 s | 2.3 s |
+| Starting the six new nodes | 8.5 s | 8.7 s |
+
 Growth past the limit stops updates for a backup, a restore and a start, and needs new keys. A cluster of three that may want seven must begin with at least four.

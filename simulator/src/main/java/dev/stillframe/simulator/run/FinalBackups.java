@@ -66,6 +66,9 @@ final class FinalBackups {
     /** By group, a height that is no lower than that of its stop. */
     private final Map<Integer, Long> stoppedAt = new HashMap<>();
 
+    /** By group, the highest that was noted. The leader that answers a stop may be killed before its followers apply that. */
+    private final Map<Integer, Long> highest = new HashMap<>();
+
     private boolean sending = true;
 
     FinalBackups(SimulatedCluster old, Coverage coverage, Consumer<Violation> violations, Dice dice) {
@@ -136,20 +139,22 @@ final class FinalBackups {
     private void stop(int group) {
         old.administer(dice.pick(old.machines()).node(), group, new Command.Stop(), response -> {
             if (response instanceof Answer) {
-                stoppedAt.put(
-                        group,
-                        old.group(group).stream()
-                                .filter(Machine::isRunning)
-                                .mapToLong(machine -> machine.replica().status().height())
-                                .max()
-                                .orElse(Long.MAX_VALUE));
+                old.group(group).stream().filter(Machine::isRunning).forEach(this::noteHeight);
+                stoppedAt.put(group, highest.getOrDefault(group, 0L));
             } else {
                 old.timeline().after(RETRY_MICROS, () -> stop(group));
             }
         });
     }
 
+    private void noteHeight(Machine machine) {
+        highest.merge(machine.group(), machine.replica().status().height(), Math::max);
+    }
+
     private void restart(Machine machine) {
+        if (machine.isRunning()) {
+            noteHeight(machine);
+        }
         machine.kill();
         machine.start();
     }
