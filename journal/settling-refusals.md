@@ -21,7 +21,7 @@ A call has a receipt or a bar, and never both. The leader of its shard decides w
 it takes the same way: to the shard's new group after a move, to its heir after a resharding, and past the same search for a receipt. Where a try would
 run, it adds the bar. A crash before the commit leaves no bar and no reply, and a repeat finds what the first one left.
 
-A bar is a receipt with another id, so moves, reshardings, backups and expiry needed no new code. Its id has the caller's name in it.
+A bar is a receipt with another id, so moves, backups and expiry needed no new code. Its id has the caller's name in it.
 
 If today's code refuses the call, nothing says which shard other code would pick. Then every group of the service is asked, must agree on the layout, and
 bars the call in each of its shards. A service that does not exist is barred in every group.
@@ -39,6 +39,9 @@ bars the call in each of its shards. A service that does not exist is barred in 
 
 Seed 80 of the simulator found that a settle request without a body missed a receipt that was its shard's first, and of the same block. The search had
 listed only the shards that held receipts when the block began.
+
+Seed 144 found that bars filled the room for keys. Those of every shard were at first stored as unsalted receipts, which each heir of a resharding gets,
+so splits and merges in turn multiplied them. Now only a split copies them, and a shard that is merged away loses its own.
 
 ## Cost
 
@@ -60,6 +63,6 @@ Each update of a client also costs its leader two more hashes and two more looku
 
 ## Tests
 
-`SettlementTest` has the scenarios, and nine planted bugs named "Settling: ..." are caught by them. In random runs that reshard, `ResendingProxy` sends
+`SettlementTest` has the scenarios, and ten planted bugs named "Settling: ..." are caught by them. In random runs that reshard, `ResendingProxy` sends
 a quarter of the tallies' updates. `ResendingGatewayTest` and `gateway.test.ts` check the clients, and `late-try-runs-after-refusal` checks both on real
 processes.

@@ -25,17 +25,23 @@ final class SettlementBugs {
                     "aTryInTheSameBlockIsBarredOrAnswered"),
             bug("a bar does not name its caller", "block/Bar", "+ call.caller()", "", "nobodyCanBarAnothersCall"),
             bug(
-                    "a bar with no shard key has no heirs",
-                    "block/Bar",
-                    "shardKeyHash.isPresent() ?",
-                    "true ?",
+                    "a merge doubles the bars of every shard",
+                    "block/KeyInheritance",
+                    "numberOf(heir) > source",
+                    "numberOf(heir) != source",
+                    "reshardingsDoNotMultiplyTheBarsOfEveryShard"),
+            bug(
+                    "a bar of every shard has no heirs",
+                    "block/KeyInheritance",
+                    "numberOf(heir) > source",
+                    "false",
                     "aCallThatTodaysCodeRefusesStaysBarredUnderTomorrows"),
             bug(
                     "a new service has no bars",
                     "propose/Bars",
                     "|| cut.findReceipt(Bar.NO_SHARD, bar) != null",
                     "",
-                    "soDoesACallOfAServiceThatIsNotDeployedYet"),
+                    "aCallOfAServiceThatIsNotDeployedYetStaysBarred"),
             bug(
                     "a paused shard takes a bar",
                     "propose/RecallJob",

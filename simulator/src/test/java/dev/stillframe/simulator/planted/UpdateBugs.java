@@ -102,7 +102,7 @@ final class UpdateBugs {
                     new PlantedBug(
                             "Keys stay in a shard that has no use for them",
                             "updates/lead/StepJob.java",
-                            "KeyInheritance.thin(row, owned).ifPresent(cut::add);",
+                            "KeyInheritance.thin(row, owned, shardExists).ifPresent(cut::add);",
                             ""),
                     "IdempotencyKeysTest",
                     "eachKeyGoesToOneShardThroughSplitsAndMergesAndKeepsItsTime"),

@@ -137,7 +137,21 @@ class SettlementTest {
     }
 
     @Test
-    void soDoesACallOfAServiceThatIsNotDeployedYet() {
+    void reshardingsDoNotMultiplyTheBarsOfEveryShard() {
+        stage = new Stage(BY_USER, 1);
+        assertThat(together(CALLS, n -> call("app", "add", "", "key " + n).settling()))
+                .containsOnly(NOT_RUN);
+        long before = keyBytes();
+        for (int shards : List.of(8, 1, 4, 2)) {
+            stage.administer(0, 0, new Command.ReshardService("till", shards)).body();
+            stage.runFor(3_000);
+            assertThat(keyBytes()).isEqualTo(before / 2 * shards);
+        }
+        assertThat(together(CALLS, SettlementTest::call)).containsOnly(BARRED);
+    }
+
+    @Test
+    void aCallOfAServiceThatIsNotDeployedYetStaysBarred() {
         stage = new Stage(TestJars.compile("""
                 @Application(name = "other", services = Other.class) class App {}
                 @Service(name = "other") class Other { @Exposed public static void run(Update cx) {} }

@@ -32,7 +32,7 @@ public final class Steps {
         void bequeathReceipts(Entry row, List<String> heirs, LongFunction<String> ownerOf);
 
         /** Takes the idempotency keys out of a row whose shard keys' hashes its shard does not own. */
-        void thinReceipts(Entry row, LongPredicate owned);
+        void thinReceipts(Entry row, LongPredicate owned, boolean shardExists);
     }
 
     /** Runs a step in a block that is stamped after a stamp, and calls back once that block is in the log. */

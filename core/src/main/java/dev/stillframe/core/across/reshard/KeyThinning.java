@@ -9,6 +9,7 @@ import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Once a resharding is done or undone, takes each idempotency key that it copied out of the shard that has no use for it. */
@@ -25,6 +26,8 @@ final class KeyThinning {
             byte[] prefix = StateKeys.Space.KEYED_BUNDLES.key().string(shard).toBytes();
             byte[] next = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
             byte[] end = StateKeys.after(prefix);
+            boolean exists = IntStream.range(0, count)
+                    .anyMatch(index -> Shard.nameOf(service.name(), index).equals(shard));
             while (plan.covers(shard) && Arrays.compareUnsigned(next, end) < 0) {
                 if (leftBytes <= 0) {
                     return next;
@@ -33,7 +36,8 @@ final class KeyThinning {
                 rows.forEach(row -> edit.thinReceipts(
                         row,
                         hash -> Shard.nameOf(service.name(), service.shardOf(hash, count))
-                                .equals(shard)));
+                                .equals(shard),
+                        exists));
                 leftBytes -= Range.bytesOf(rows);
                 next = rows.isEmpty() ? end : Range.of(rows.getLast().key()).to();
             }

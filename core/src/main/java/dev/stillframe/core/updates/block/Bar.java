@@ -24,7 +24,10 @@ public final class Bar {
     /** About what one takes of the room for idempotency keys. */
     public static final int BYTES = 220;
 
-    private static final long ANY_SALT = 1;
+    /** A block's own salts are odd. */
+    private static final long OWN_SHARD_SALT = 2;
+
+    private static final long EVERY_SHARD_SALT = 4;
     private static final Result NOTHING = new Result.Value("null".getBytes(StandardCharsets.UTF_8));
 
     private Bar() {}
@@ -34,9 +37,28 @@ public final class Bar {
         return new Identity.Key("\0" + call.caller() + "\0" + call.callId() + "\0" + call.idempotencyKey());
     }
 
-    /** With no shard key to go by it is unsalted, so that a resharding gives it to every heir. */
-    public static Item itemFor(Request call, String shard, OptionalLong shardKeyHash, int group, BlockRun run) {
-        var fingerprint = new Fingerprint("", "", shardKeyHash.isPresent() ? ANY_SALT : Fingerprint.UNSALTED, 0, 0);
+    /** For the one shard that a call can run in. A resharding treats it as it would that call's receipt. */
+    public static Item inOwnShard(Request call, String shard, OptionalLong shardKeyHash, int group, BlockRun run) {
+        return item(call, shard, OWN_SHARD_SALT, shardKeyHash, group, run);
+    }
+
+    /** For a call that other code may send to any shard. Each has one copy, through any number of reshardings. */
+    public static Item inEveryShard(Request call, String shard, int group, BlockRun run) {
+        return item(call, shard, EVERY_SHARD_SALT, OptionalLong.empty(), group, run);
+    }
+
+    /** The copy keeps what is left of its time. */
+    static Item copyTo(String shard, byte[] bundle) {
+        return new Item.Inherit(shard, bundle);
+    }
+
+    static boolean isInEveryShard(byte[] bundle) {
+        return ReceiptBatch.saltOf(bundle) == EVERY_SHARD_SALT;
+    }
+
+    private static Item item(
+            Request call, String shard, long salt, OptionalLong shardKeyHash, int group, BlockRun run) {
+        var fingerprint = new Fingerprint("", "", salt, 0, 0);
         SequencedMap<ReceiptId, Receipt> one = new LinkedHashMap<>();
         one.put(
                 ReceiptId.of(identityOf(call)),

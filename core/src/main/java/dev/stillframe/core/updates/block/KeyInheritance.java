@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.block;
 
+import dev.stillframe.core.across.move.ShardRows;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
@@ -31,6 +32,14 @@ public final class KeyInheritance {
                     .<Item>map(heir -> new Item.Adopt(heir, bundle))
                     .toList();
         }
+        if (Bar.isInEveryShard(bundle)) {
+            // The heir of a merge has its own.
+            int source = numberOf(ShardRows.shardOfReceipt(row.key()));
+            return heirs.stream()
+                    .filter(heir -> numberOf(heir) > source)
+                    .<Item>map(heir -> Bar.copyTo(heir, bundle))
+                    .toList();
+        }
         Map<String, byte[]> parts = ReceiptBatch.divide(
                 bundle,
                 receipt -> receipt.shardKeyHash().isPresent()
@@ -50,7 +59,9 @@ public final class KeyInheritance {
         List<Entry> page = state.scan(from, end, Integer.MAX_VALUE, PAGE_BYTES, false);
         while (!page.isEmpty()) {
             for (Entry row : page) {
-                bytes += ReceiptBatch.isSalted(row.value()) ? 0 : ReceiptBatch.heapBytes(row.key(), row.value());
+                bytes += ReceiptBatch.isSalted(row.value()) && !Bar.isInEveryShard(row.value())
+                        ? 0
+                        : ReceiptBatch.heapBytes(row.key(), row.value());
             }
             from = Range.of(page.getLast().key()).to();
             page = state.scan(from, end, Integer.MAX_VALUE, PAGE_BYTES, false);
@@ -58,8 +69,15 @@ public final class KeyInheritance {
         return bytes;
     }
 
+    private static int numberOf(String shard) {
+        return Integer.parseInt(shard.substring(shard.lastIndexOf('-') + 1));
+    }
+
     /** Takes the keys out of a bundle's row that have shard keys which its shard does not own, if there are any. */
-    public static Optional<Item> thin(Entry row, LongPredicate owned) {
+    public static Optional<Item> thin(Entry row, LongPredicate owned, boolean shardExists) {
+        if (!shardExists && Bar.isInEveryShard(row.value())) {
+            return Optional.of(new Item.Disown(row.key()));
+        }
         Map<Boolean, byte[]> parts = ReceiptBatch.divide(
                 row.value(), receipt -> receipt.shardKeyHash().stream().allMatch(owned));
         byte[] kept = parts.get(true);

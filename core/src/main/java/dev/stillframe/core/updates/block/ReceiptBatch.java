@@ -132,7 +132,7 @@ public final class ReceiptBatch {
         return receipts;
     }
 
-    private static long saltOf(byte[] bundle) {
+    static long saltOf(byte[] bundle) {
         return isSalted(bundle) ? new Decoder(bundle, Long.BYTES + 1, Long.BYTES).i64() : Fingerprint.UNSALTED;
     }
 

@@ -51,8 +51,8 @@ public record StepJob(long after, Consumer<Steps.Edit> step, Runnable logged) im
         }
 
         @Override
-        public void thinReceipts(Entry row, LongPredicate owned) {
-            KeyInheritance.thin(row, owned).ifPresent(cut::add);
+        public void thinReceipts(Entry row, LongPredicate owned, boolean shardExists) {
+            KeyInheritance.thin(row, owned, shardExists).ifPresent(cut::add);
         }
 
         @Override

@@ -8,11 +8,13 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Bar;
 import dev.stillframe.core.updates.block.Identity;
+import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * A leader's part in settling a call: it looks for {@link Bar}s and adds them. A call has a receipt or a bar, and never both,
@@ -51,8 +53,17 @@ final class Bars {
                 || cut.findReceipt(Bar.NO_SHARD, bar) != null;
     }
 
-    /** Bars a call in each of these shards, unless that has been done. */
+    /** Bars a call where its shard key, or its lack of one, sends it. */
     void add(BlockBuilder cut, Request call, List<String> shards, OptionalLong shardKeyHash) throws Refusal {
+        addEach(cut, call, shards, shard -> Bar.inOwnShard(call, shard, shardKeyHash, node.group(), cut.run()));
+    }
+
+    void addToEvery(BlockBuilder cut, Request call, List<String> shards) throws Refusal {
+        addEach(cut, call, shards, shard -> Bar.inEveryShard(call, shard, node.group(), cut.run()));
+    }
+
+    private void addEach(BlockBuilder cut, Request call, List<String> shards, Function<String, Item> item)
+            throws Refusal {
         Identity.Key bar = Bar.identityOf(call);
         List<String> open = shards.stream()
                 .filter(shard -> cut.findReceipt(shard, bar) == null)
@@ -63,7 +74,7 @@ final class Bars {
                     Topology.groupName(node.group()) + " holds too many idempotency keys to settle this call ("
                             + node.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT) + ")");
         }
-        open.forEach(shard -> cut.add(Bar.itemFor(call, shard, shardKeyHash, node.group(), cut.run())));
+        open.forEach(shard -> cut.add(item.apply(shard)));
         if (height != cut.run().height()) {
             height = cut.run().height();
             newest.clear();

@@ -20,7 +20,6 @@ import dev.stillframe.core.updates.lead.Ticket;
 import dev.stillframe.core.updates.submit.Recall;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +100,7 @@ record RecallJob(
             return false;
         }
         boolean deployed = catalog.service(Recall.serviceOf(catalog, request)) != null;
-        bars.add(cut, request, deployed ? shards : List.of(Bar.NO_SHARD), OptionalLong.empty());
+        bars.addToEvery(cut, request, deployed ? shards : List.of(Bar.NO_SHARD));
         return true;
     }
 
