@@ -37,15 +37,18 @@ An empty disk beside an old `cluster.toml` waits too. Otherwise it would run at 
 
 ## What it costs
 
-Two groups of three under TLS, two of the followers being readers, held 1.6 million rows, or about 100 MB on each disk. All six nodes and the
-clients shared four cores of a busy machine. Clients sent keyed updates throughout, and every count and row was right afterwards. This is one run.
+Two groups of three under TLS held 1.6 million rows, or about 100 MB on each disk. All nodes and the clients shared four cores of a busy
+machine. Clients sent keyed updates throughout, and each got every count right. Those that read the rows back found all of theirs. Each figure is of one run.
 
-| | Longest wait of a client | From the first stop until all nodes were ready |
-|---|--:|--:|
-| The upgrade from 0.3.0 | 28 to 33 s | 37 s |
-| A restart of all nodes, with no conversion | 18 to 19 s | 29 s |
+| Cluster | Step | A client's longest wait | From the first stop until all nodes were ready |
+|---|---|--:|--:|
+| Six nodes, two of them readers | The upgrade from 0.3.0 | 28 to 33 s | 37 s |
+| | A restart of all, with no conversion | 18 to 19 s | 29 s |
+| Two more nodes as readers | The upgrade, with one replica's disk lost in the pause | 33 to 41 s | 45 s |
+| | A restart of all, with no conversion | 20 to 21 s | 34 s |
 
-Stopping took 6 s, and one node's preparation 4.6 s. `upgrade --check` took 17 s under that load.
+Stopping took 5 to 6 s, and the preparation of the one node that was timed 4 to 5 s. `upgrade --check` took 17 s and 25 s under that load.
+The pause has not been measured with the peak's data.
 
 ## Tests
 
