@@ -9,6 +9,7 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.history.Json;
 import dev.stillframe.history.Reply;
 import dev.stillframe.history.check.Rule;
 import dev.stillframe.history.check.Violation;
@@ -91,12 +92,7 @@ final class FinalBackups {
         old.awaitReady();
         SimulatedBackup backup = backUp(sources);
         old.timeline().runFor(500_000);
-        for (Machine machine : old.machines()) {
-            long ranAt = machine.replica().status().gauges().getOrDefault("last_update_height", 0L);
-            if (ranAt > stoppedAt.getOrDefault(machine.group(), 0L)) {
-                violate(machine.name() + " has an update or a message at " + ranAt + ", after its group's stop");
-            }
-        }
+        groups.forEach(group -> old.group(group).forEach(this::requireIdleSinceStop));
         audit(backup.restore(dice.oneOf(1, 3), dice.random().nextLong()));
     }
 
@@ -145,6 +141,16 @@ final class FinalBackups {
                 old.timeline().after(RETRY_MICROS, () -> stop(group));
             }
         });
+    }
+
+    private void requireIdleSinceStop(Machine machine) {
+        byte[] log = machine.replica().log(stoppedAt.getOrDefault(machine.group(), 0L) + 1, Integer.MAX_VALUE);
+        new String(log, UTF_8)
+                .lines()
+                .filter(line ->
+                        !Json.parse(line.getBytes(UTF_8)).required("updates").isEmpty())
+                .findFirst()
+                .ifPresent(line -> violate(machine.name() + " has run this after its group's stop: " + line));
     }
 
     private void noteHeight(Machine machine) {
