@@ -9,7 +9,7 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.updates.submit.Command;
-import dev.stillframe.history.Json;
+import dev.stillframe.history.Block;
 import dev.stillframe.history.Reply;
 import dev.stillframe.history.check.Rule;
 import dev.stillframe.history.check.Violation;
@@ -147,8 +147,9 @@ final class FinalBackups {
         byte[] log = machine.replica().log(stoppedAt.getOrDefault(machine.group(), 0L) + 1, Integer.MAX_VALUE);
         new String(log, UTF_8)
                 .lines()
-                .filter(line ->
-                        !Json.parse(line.getBytes(UTF_8)).required("updates").isEmpty())
+                .filter(line -> !Block.parse(machine.name(), line.getBytes(UTF_8))
+                        .entries()
+                        .isEmpty())
                 .findFirst()
                 .ifPresent(line -> violate(machine.name() + " has run this after its group's stop: " + line));
     }
