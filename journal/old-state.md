@@ -56,3 +56,6 @@ gain of a cheaper `indexOf` in a constant.
 `FirstRelease` writes logs of commands for the simulator. `ConversionTest` starts on them, and kills, pauses, cuts off or cuts the power of
 the leader between the conversion's blocks. It then retries every key, and counts every row and message. `OldKeysTest`, `OldTimersTest`
 and `OldRowsTest` cover what stays, and `LegacyBugs` plants a bug in each step. `ReleasedFormatsTest` opens the real releases' files.
+
+On real processes, `first-release-keys-outlast-kills` kills all three nodes in the middle of a conversion. The next leader converted what
+was left of 30,000 keys, with replies of 400 bytes, in 1.3 s. With no kill, 100 keys took one block. These are single runs on four busy cores.

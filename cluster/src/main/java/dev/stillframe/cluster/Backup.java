@@ -74,11 +74,7 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         int founding = (int) fields.number("founding_groups", 1, shape.groupBound());
         fields.number("version", 2, Version.CURRENT);
         return Restoration.topologyOf(
-                shape.groupBound(),
-                shape.replicas(),
-                Version.CURRENT,
-                founding,
-                group -> digests.has(Topology.groupName(group)));
+                shape.groupBound(), shape.replicas(), founding, group -> digests.has(Topology.groupName(group)));
     }
 
     static boolean isFinished(Path path) {

@@ -90,7 +90,7 @@ final class Replication implements Raft.Events {
 
     /** Whether its group has yet to rejoin the others, after an election that may have lost entries. */
     boolean isApart() {
-        return HistoryLoss.keepsApart(ledger.certified(), node.topology())
+        return HistoryLoss.keepsApart(ledger.certified())
                 || (proposer != null && proposer.rejoiner().isApart());
     }
 

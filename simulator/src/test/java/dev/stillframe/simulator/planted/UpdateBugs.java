@@ -23,7 +23,7 @@ final class UpdateBugs {
                     "itReadsAtThePlainUpdatesStampAndGetsIntoTheNextBlock"),
             new ScriptedBug(
                     new PlantedBug(
-                            "Pace: early reads never start", "updates/propose/Proposer.java", "early.add(job);", ""),
+                            "Pace: early reads never start", "updates/propose/Proposer.java", "early.add(call);", ""),
                     "ChainedUpdateTest",
                     "oneThatCameBeforeTheLastSealGetsIntoTheVeryNextBlock"),
             new ScriptedBug(

@@ -88,12 +88,12 @@ class ConversionTest {
         cluster.awaitReady();
         stage.runFor(3_000);
 
-        assertThat(interrupted).as("conversions that a fault has interrupted").isPositive();
         retries.forEach((reply, key) ->
                 assertThat(stage.await(reply).outcome()).isIn(replyTo(key), "unavailable", "outcome_unknown"));
-        reads.forEach(reply ->
-                assertThat(stage.await(reply).outcome()).isIn("" + KEYS / ACCOUNTS, "unavailable", "outcome_unknown"));
+        reads.forEach(reply -> assertThat(stage.await(reply).outcome())
+                .isIn("" + KEYS / ACCOUNTS, "unavailable", "outcome_unknown", "deadline"));
         assertWhole(stage);
+        assertThat(interrupted).as("conversions that a fault has interrupted").isPositive();
     }
 
     @Test

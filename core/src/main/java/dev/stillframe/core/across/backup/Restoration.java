@@ -4,7 +4,6 @@ import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -37,12 +36,11 @@ public final class Restoration {
 
     /** The same groups , with some number of replicas each. */
     public static Topology topologyOf(Topology saved, int replicas) {
-        return topologyOf(saved.groupBound(), replicas, Version.CURRENT, saved.foundingGroups(), saved::hasGroup);
+        return topologyOf(saved.groupBound(), replicas, saved.foundingGroups(), saved::hasGroup);
     }
 
     /** A group that is not kept was removed. Its number stays taken, since stored rows may name it. */
-    public static Topology topologyOf(
-            int groupBound, int replicas, int version, int foundingGroups, IntPredicate kept) {
+    public static Topology topologyOf(int groupBound, int replicas, int foundingGroups, IntPredicate kept) {
         List<Seat> seats = new Topology(groupBound, replicas)
                 .seats().stream()
                         .map(seat -> kept.test(seat.group()) ? seat : seat.as(Seat.Kind.GONE))

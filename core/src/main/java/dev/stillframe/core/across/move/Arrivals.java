@@ -112,7 +112,7 @@ final class Arrivals {
             if (row.isDelete()) {
                 edit.state().delete(row.key());
             } else if (ShardRows.isReceipt(row.key())) {
-                edit.adoptReceipts(ShardRows.shardOfReceipt(row.key()), new Entry(row.key(), row.value()), move.peer());
+                edit.adoptReceipts(ShardRows.shardOfReceipt(row.key()), new Entry(row.key(), row.value()));
             } else {
                 edit.state().put(row.key(), row.value());
             }

@@ -24,7 +24,7 @@ public final class Steps {
         void raiseIds(long ids);
 
         /** Keeps a group's row of idempotency keys as a shard's here, for as long as new ones would last. */
-        void adoptReceipts(String shard, Entry row, int group);
+        void adoptReceipts(String shard, Entry row);
 
         void disownReceipts(byte[] key);
 

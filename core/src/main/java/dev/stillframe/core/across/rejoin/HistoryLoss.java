@@ -1,6 +1,5 @@
 package dev.stillframe.core.across.rejoin;
 
-import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Deployment;
@@ -20,7 +19,7 @@ import java.util.List;
  */
 public record HistoryLoss(long era, long noticedAt) {
     /** Whether a group must keep to itself at a certified block. */
-    public static boolean keepsApart(AppliedBlock block, Topology topology) {
+    public static boolean keepsApart(AppliedBlock block) {
         long term = block.header().term();
         return eraOf(term) > 0
                 && (isUnnoticed(block.state(), term)

@@ -74,7 +74,7 @@ public final class Rejoiner {
         this.gathering = new Gathering(node, ledger, leaders, steps);
         this.term = raft.term();
         this.begunAt = node.clock().now();
-        this.apart = HistoryLoss.keepsApart(ledger.certified(), node.topology());
+        this.apart = HistoryLoss.keepsApart(ledger.certified());
     }
 
     /** Whether this term must take no update, message, move or resharding. */
@@ -84,7 +84,7 @@ public final class Rejoiner {
 
     /** Whether this term is about to end, so that the next can serve. */
     public boolean isOver() {
-        return apart != HistoryLoss.keepsApart(ledger.certified(), node.topology());
+        return apart != HistoryLoss.keepsApart(ledger.certified());
     }
 
     public void receive(int from, RejoinNote note) {

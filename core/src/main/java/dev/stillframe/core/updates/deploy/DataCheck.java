@@ -4,9 +4,9 @@ import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Candidates.Candidate;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.updates.lead.BlockBuilder;
-import dev.stillframe.core.updates.lead.LeaderContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +24,14 @@ final class DataCheck {
     /** How long the messages that were under way before the fence get to arrive. */
     private static final long DRAIN_MICROS = 3_000_000;
 
-    private final LeaderContext leading;
+    private final Ledger ledger;
     private final Rereads rereads;
     private final boolean activating;
     private final List<String> erased;
 
-    DataCheck(LeaderContext leading, Rereads rereads, boolean activating, List<String> erased) {
+    DataCheck(Ledger ledger, Rereads rereads, boolean activating, List<String> erased) {
         this.erased = erased;
-        this.leading = leading;
+        this.ledger = ledger;
         this.rereads = rereads;
         this.activating = activating;
     }
@@ -64,10 +64,9 @@ final class DataCheck {
         if (known.checked()) {
             return List.of();
         }
-        Rows logged = leading.ledger().tip().state();
-        Reread.Verdict verdict = leading.ledger().tip().stamp() < known.fromStamp()
-                ? null
-                : rereads.verdict(logged, deployed, next, known);
+        Rows logged = ledger.tip().state();
+        Reread.Verdict verdict =
+                ledger.tip().stamp() < known.fromStamp() ? null : rereads.verdict(logged, deployed, next, known);
         if (verdict == null || (verdict.mayPass() && cut.stamp() < known.fromStamp() + DRAIN_MICROS)) {
             return null;
         }

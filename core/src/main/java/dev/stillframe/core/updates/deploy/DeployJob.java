@@ -73,7 +73,7 @@ public final class DeployJob implements Job {
                 past -> leading.catalogs().problemsOf(List.of(past)).findAny().isPresent();
         this.recovery = new TypeRecovery(leading.catalogs()::placement, isUnloadable);
 
-        this.data = new DataCheck(leading, rereads, activating, erased);
+        this.data = new DataCheck(leading.ledger(), rereads, activating, erased);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.deploy;
 
+import dev.stillframe.core.across.message.Courier;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Reservation;
@@ -8,10 +9,10 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
-import dev.stillframe.core.updates.lead.LeaderContext;
 import dev.stillframe.core.updates.lead.Ticket;
 import dev.stillframe.core.updates.mail.DroppedMail;
 import java.util.Optional;
@@ -22,14 +23,16 @@ public final class DropJob implements Job {
     private static final int ROWS_PER_BLOCK = 1000;
     private static final Failure LAPSED = new Failure(Code.UNAVAILABLE, "the group has stopped waiting for this drop");
 
-    private final LeaderContext leading;
+    private final Node node;
+    private final Courier courier;
     private final Ticket ticket;
     private final String name;
     private boolean begun;
     private @Nullable DroppedMail mail;
 
-    public DropJob(LeaderContext leading, Ticket ticket, String name) {
-        this.leading = leading;
+    public DropJob(Node node, Courier courier, Ticket ticket, String name) {
+        this.node = node;
+        this.courier = courier;
         this.ticket = ticket;
         this.name = name;
     }
@@ -99,9 +102,9 @@ public final class DropJob implements Job {
                 cut.refuse(ticket, LAPSED);
                 return true;
             }
-            mail = mail != null ? mail : new DroppedMail(leading, service);
+            mail = mail != null ? mail : new DroppedMail(node, courier, service);
             if (!mail.advance(cut)) {
-                boolean late = ticket.deadlineAt() <= leading.node().now();
+                boolean late = ticket.deadlineAt() <= node.now();
                 if (late) {
                     cut.refuse(ticket, new Failure(Code.UNAVAILABLE, "messages to " + name + " still wait"));
                 }

@@ -1,12 +1,13 @@
 package dev.stillframe.core.updates.deploy;
 
+import dev.stillframe.core.across.message.Courier;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
-import dev.stillframe.core.updates.lead.LeaderContext;
 import dev.stillframe.core.updates.mail.DroppedMail;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * has barred its return here, so all that the group holds of it is old. The mark goes last, so a new leader begins again.
  */
 public final class LostDropJob implements Job {
-    private final LeaderContext leading;
+    private final Node node;
+    private final Courier courier;
     private final String name;
     private @Nullable DroppedMail mail;
 
-    public LostDropJob(LeaderContext leading, String name) {
-        this.leading = leading;
+    public LostDropJob(Node node, Courier courier, String name) {
+        this.node = node;
+        this.courier = courier;
         this.name = name;
     }
 
@@ -40,7 +43,8 @@ public final class LostDropJob implements Job {
         }
         mail = mail != null
                 ? mail
-                : new DroppedMail(leading, DropJob.droppedService(state, name).orElseThrow());
+                : new DroppedMail(
+                        node, courier, DropJob.droppedService(state, name).orElseThrow());
         if (!mail.advanceAlone(cut)) {
             return false;
         }

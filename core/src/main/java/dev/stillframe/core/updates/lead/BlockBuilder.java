@@ -1,6 +1,8 @@
 package dev.stillframe.core.updates.lead;
 
 import dev.stillframe.core.across.backup.FinalStop;
+import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
@@ -320,6 +322,13 @@ public final class BlockBuilder {
         whenLogged(() -> node.counters().updated(shard));
         effect.sent().forEach(sent -> whenLogged(() -> leading.courier().posted(sent.channel(), sent.sequence())));
         return effect;
+    }
+
+    /** Sends a letter on the platform's own behalf. */
+    public void post(Channel channel, int toGroup, Letter letter) {
+        want();
+        long sequence = channel.post(writes(), letter, null, toGroup, run.origin());
+        whenLogged(() -> leading.courier().posted(channel, sequence));
     }
 
     /** Writes the lines of an update's last run. */

@@ -41,7 +41,7 @@ public record StepJob(long after, Consumer<Steps.Edit> step, Runnable logged) im
         }
 
         @Override
-        public void adoptReceipts(String shard, Entry row, int group) {
+        public void adoptReceipts(String shard, Entry row) {
             cut.add(new Item.Adopt(shard, row.value()));
         }
 

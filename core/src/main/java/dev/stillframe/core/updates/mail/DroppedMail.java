@@ -1,6 +1,7 @@
 package dev.stillframe.core.updates.mail;
 
 import dev.stillframe.core.across.message.Channel;
+import dev.stillframe.core.across.message.Courier;
 import dev.stillframe.core.across.message.FailedMessage;
 import dev.stillframe.core.across.message.FailedMessages;
 import dev.stillframe.core.across.message.Letter;
@@ -12,10 +13,10 @@ import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Inputs;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.lead.BlockBuilder;
-import dev.stillframe.core.updates.lead.LeaderContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class DroppedMail {
     private static final int ROWS_PER_BLOCK = 1000;
 
-    private final LeaderContext leading;
+    private final Node node;
+    private final Courier courier;
     private final Leftovers.Service service;
 
     /** For each queue from the service, the last message that has no callback any more. */
@@ -38,8 +40,9 @@ public final class DroppedMail {
     private @Nullable FailedMessage lastFailed;
     private boolean failedAreGone;
 
-    public DroppedMail(LeaderContext leading, Leftovers.Service service) {
-        this.leading = leading;
+    public DroppedMail(Node node, Courier courier, Leftovers.Service service) {
+        this.node = node;
+        this.courier = courier;
         this.service = service;
     }
 
@@ -63,8 +66,7 @@ public final class DroppedMail {
                 return true;
             }
             // A receiver in another group has failed them already.
-            boolean here = cut.run().catalog().groupOf(channel.to(), backlog.group())
-                    == leading.node().group();
+            boolean here = cut.run().catalog().groupOf(channel.to(), backlog.group()) == node.group();
             page.stream()
                     .filter(message -> here && !channel.received(state).has(message.name()))
                     .forEach(message -> cut.add(
@@ -143,8 +145,8 @@ public final class DroppedMail {
                 empty = false;
                 int group = cut.run().catalog().groupOf(channel.to(), backlog.group());
                 // A group that this one has yet to hear of lies beyond the bound.
-                boolean removed = group < leading.node().topology().groupBound()
-                        && !leading.node().topology().hasGroup(group);
+                boolean removed =
+                        group < node.topology().groupBound() && !node.topology().hasGroup(group);
                 if (removed && !cut.isFull() && !Move.isPaused(state, channel.from())) {
                     failUnsent(cut, channel, backlog);
                 }
@@ -160,15 +162,10 @@ public final class DroppedMail {
             channel.takeBack(cut.writes(), message.sequence());
             Letter answer = message.letter().answer(service.name(), dropped());
             if (answer != null) {
-                Mail.post(
-                        leading,
-                        cut,
-                        new Channel(channel.from(), channel.from()),
-                        leading.node().group(),
-                        answer);
+                cut.post(new Channel(channel.from(), channel.from()), node.group(), answer);
             }
         }
-        cut.whenLogged(() -> leading.courier().rearranged());
+        cut.whenLogged(() -> courier.rearranged());
     }
 
     private boolean isOwn(BlockBuilder cut, String shard) {

@@ -7,8 +7,8 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.BlockBuilder;
-import dev.stillframe.core.updates.lead.LeaderContext;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -37,7 +37,7 @@ final class DueTimers {
      */
     private record Held(Timer.Place from, long turnAfter) {}
 
-    private final LeaderContext leading;
+    private final Node node;
     private final Limits limits;
     private final String shard;
     private final Map<String, Held> held = new LinkedHashMap<>();
@@ -47,9 +47,9 @@ final class DueTimers {
 
     private long newestId;
 
-    DueTimers(LeaderContext leading, String shard) {
-        this.leading = leading;
-        this.limits = leading.node().limits();
+    DueTimers(Node node, String shard) {
+        this.node = node;
+        this.limits = node.limits();
         this.shard = shard;
     }
 
@@ -159,13 +159,8 @@ final class DueTimers {
             return false;
         }
         Timer.cancel(cut.writes(), shard, timer.id());
-        Mail.post(
-                leading,
-                cut,
-                new Channel(shard, to.shard()),
-                to.group(),
-                timer.letter().dueAt(timer.dueMicros()));
-        leading.node().counters().increment(Counter.TIMERS_FIRED);
+        cut.post(new Channel(shard, to.shard()), to.group(), timer.letter().dueAt(timer.dueMicros()));
+        node.counters().increment(Counter.TIMERS_FIRED);
         return true;
     }
 

@@ -331,7 +331,7 @@ final class InboxJob implements Job {
     /** A leader of 0.2.0 sends a timer to the shard that had its key when it was set. */
     private boolean passOn(BlockBuilder cut, Message message, Addressee heir) {
         cut.add(failed(cut, message, new Failure(Code.UNAVAILABLE, "passed on to " + heir.shard())), null);
-        Mail.post(leading, cut, new Channel(channel.to(), heir.shard()), heir.group(), message.letter());
+        cut.post(new Channel(channel.to(), heir.shard()), heir.group(), message.letter());
         return true;
     }
 

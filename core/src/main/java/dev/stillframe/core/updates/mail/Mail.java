@@ -4,7 +4,6 @@ import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Deliver;
 import dev.stillframe.core.across.message.Delivered;
 import dev.stillframe.core.across.message.FailedMessages;
-import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.LostHistory;
 import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.across.message.MessageListing;
@@ -74,16 +73,8 @@ public final class Mail {
         this.ledger = leading.ledger();
         this.leaders = leaders;
         this.starter = starter;
-        this.timerJob = new TimerJob(leading);
+        this.timerJob = new TimerJob(node);
         this.room = new InboxRoom(node.settings());
-    }
-
-    /** Sends a letter on the platform's own behalf. */
-    static void post(LeaderContext leading, BlockBuilder cut, Channel channel, int toGroup, Letter letter) {
-        cut.want();
-        long sequence =
-                channel.post(cut.writes(), letter, null, toGroup, cut.run().origin());
-        cut.whenLogged(() -> leading.courier().posted(channel, sequence));
     }
 
     public void receive(int fromGroup, Deliver deliver) {
@@ -130,7 +121,7 @@ public final class Mail {
 
     public Job jobFor(Ticket ticket, Triage triage) {
         return switch (triage.verb()) {
-            case RETRY, DROP -> new TriageJob(leading, ticket, triage);
+            case RETRY, DROP -> new TriageJob(node, ticket, triage);
             case LIST_TIMERS, CANCEL_TIMERS -> new TimerPageJob(ticket, triage);
             case LIST ->
                 new RequestJob(
@@ -181,7 +172,7 @@ public final class Mail {
         byte[] row = ledger.tip().state().get(Deployment.key());
         if (!Arrays.equals(row, soughtUnder)
                 && !Deployment.of(row).homes().resharded().isEmpty()) {
-            starter.accept(new StrandedJob(leading));
+            starter.accept(new StrandedJob(node));
         }
         soughtUnder = row;
     }

@@ -7,13 +7,13 @@ import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
-import dev.stillframe.core.updates.lead.LeaderContext;
 import java.util.List;
 
 /** Sends on the timers that 0.2.0 sent to shards which had been merged away, where they would wait for ever. */
-record StrandedJob(LeaderContext leading) implements Job {
+record StrandedJob(Node node) implements Job {
     static List<Channel> channels(Rows state, Catalog catalog) {
         return catalog.homes().resharded().isEmpty()
                 ? List.of()
@@ -45,12 +45,12 @@ record StrandedJob(LeaderContext leading) implements Job {
         Channel.Backlog backlog = channel.backlog(state);
         Reshard reshard = cut.reshard();
         for (Message message : channel.page(state, backlog.pruned(), backlog.sent())) {
-            Addressee to = Addressee.of(cut, leading.node().limits(), channel.to(), backlog.group(), message.letter());
+            Addressee to = Addressee.of(cut, node.limits(), channel.to(), backlog.group(), message.letter());
             if (to == null || (reshard != null && (reshard.holds(to.shard()) || reshard.holds(channel.from())))) {
                 break;
             }
             channel.takeBack(cut.writes(), message.sequence());
-            Mail.post(leading, cut, new Channel(channel.from(), to.shard()), to.group(), message.letter());
+            cut.post(new Channel(channel.from(), to.shard()), to.group(), message.letter());
         }
         return false;
     }

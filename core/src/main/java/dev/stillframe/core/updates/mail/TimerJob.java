@@ -9,9 +9,9 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
-import dev.stillframe.core.updates.lead.LeaderContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class TimerJob implements Job {
     private static final int SORTED_PER_BLOCK = 2_000;
 
-    private final LeaderContext leading;
+    private final Node node;
 
     /** Of the shards that have a backlog, for as long as {@link #homes} holds. */
     private final Map<String, DueTimers> backlogs = new HashMap<>();
@@ -38,8 +38,8 @@ public final class TimerJob implements Job {
 
     private int turns;
 
-    public TimerJob(LeaderContext leading) {
-        this.leading = leading;
+    public TimerJob(Node node) {
+        this.node = node;
     }
 
     /** When a state next has work for this, or {@link Long#MAX_VALUE}. */
@@ -78,7 +78,7 @@ public final class TimerJob implements Job {
         for (String shard : shards) {
             if (!cut.isFull() && !cut.run().catalog().isApart() && (reshard == null || !reshard.holds(shard))) {
                 Timer.Place until = sorting != null && sorting.covers(shard) ? due.orEarlier(sorting.next()) : due;
-                if (!backlogs.computeIfAbsent(shard, _ -> new DueTimers(leading, shard))
+                if (!backlogs.computeIfAbsent(shard, _ -> new DueTimers(node, shard))
                         .send(cut, until)) {
                     backlogs.remove(shard);
                 }
@@ -125,7 +125,7 @@ public final class TimerJob implements Job {
             return new Channel(shards.get(owner).name(), old.to());
         }
         if (old.from().equals(old.to())) {
-            Addressee to = Addressee.of(cut, leading.node().limits(), timer);
+            Addressee to = Addressee.of(cut, node.limits(), timer);
             return to == null ? null : new Channel(to.shard(), to.shard());
         }
         return new Channel(MergedQueues.heirOf(homes, catalog::isShard, old.from()), old.to());

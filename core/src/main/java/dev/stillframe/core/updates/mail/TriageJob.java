@@ -11,9 +11,9 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Json;
+import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
-import dev.stillframe.core.updates.lead.LeaderContext;
 import dev.stillframe.core.updates.lead.Ticket;
 import java.util.List;
 import java.util.stream.Stream;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class TriageJob implements Job {
     private static final int MESSAGES_PER_BLOCK = 200;
 
-    private final LeaderContext leading;
+    private final Node node;
     private final Ticket ticket;
     private final Triage triage;
 
@@ -34,8 +34,8 @@ final class TriageJob implements Job {
     private long count;
     private boolean passedOver;
 
-    TriageJob(LeaderContext leading, Ticket ticket, Triage triage) {
-        this.leading = leading;
+    TriageJob(Node node, Ticket ticket, Triage triage) {
+        this.node = node;
         this.ticket = ticket;
         this.triage = triage;
     }
@@ -89,12 +89,7 @@ final class TriageJob implements Job {
         }
         FailedMessages.remove(cut.writes(), failed);
         if (triage.verb() == Triage.Verb.RETRY) {
-            Mail.post(
-                    leading,
-                    cut,
-                    new Channel(shard, shard),
-                    leading.node().group(),
-                    failed.message().letter());
+            cut.post(new Channel(shard, shard), node.group(), failed.message().letter());
         }
         count++;
     }

@@ -19,7 +19,6 @@ import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Sweep;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
-import dev.stillframe.core.group.ledger.EpochRegister;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.work.Guard;
@@ -40,14 +39,8 @@ import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.KeyInheritance;
 import dev.stillframe.core.updates.block.ReceiptIndex;
 import dev.stillframe.core.updates.deploy.DeployJob;
-import dev.stillframe.core.updates.deploy.DropJob;
-import dev.stillframe.core.updates.deploy.Erasing;
 import dev.stillframe.core.updates.deploy.LostDropJob;
-import dev.stillframe.core.updates.deploy.RenewalJob;
-import dev.stillframe.core.updates.deploy.Rereads;
-import dev.stillframe.core.updates.deploy.ReserveJob;
 import dev.stillframe.core.updates.deploy.SweepJob;
-import dev.stillframe.core.updates.deploy.TurnWait;
 import dev.stillframe.core.updates.lead.Backlog;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.BlockTime;
@@ -57,7 +50,6 @@ import dev.stillframe.core.updates.lead.LeaderContext;
 import dev.stillframe.core.updates.lead.RecentWrites;
 import dev.stillframe.core.updates.lead.RepairPace;
 import dev.stillframe.core.updates.lead.Replies;
-import dev.stillframe.core.updates.lead.RequestJob;
 import dev.stillframe.core.updates.lead.Rerouting;
 import dev.stillframe.core.updates.lead.StepJob;
 import dev.stillframe.core.updates.lead.Ticket;
@@ -101,7 +93,7 @@ public final class Proposer {
     private final Ledger ledger;
     private final Raft raft;
     private final LeaderContext leading;
-    private final Rereads rereads;
+    private final CommandJobs commandJobs;
     private final Hold hold;
     private final ServiceJobs worker;
     private final WorkerHandoff turnstile = new WorkerHandoff();
@@ -163,7 +155,6 @@ public final class Proposer {
         Seals seals = new Seals(node, horizon, ledger.certified().stamp());
         this.hold = seals.hold();
         Rides rides = new Rides(node, horizon);
-        this.rereads = new Rereads(node);
         this.leading = new LeaderContext(
                 node,
                 raft.term(),
@@ -193,6 +184,7 @@ public final class Proposer {
                 KeyInheritance::bytesForEveryHeir);
         this.mover = new Mover(node, ledger, parts.leaders(), steps, hold, leading.courier()::rearranged);
         this.resharder = new Resharder(node, ledger, parts.catalogs(), parts.leaders(), steps);
+        this.commandJobs = new CommandJobs(leading, admission, bars, mail, mover, resharder);
         this.rejoiner = new Rejoiner(
                 node,
                 ledger,
@@ -200,7 +192,7 @@ public final class Proposer {
                 parts.catalogs(),
                 parts.leaders(),
                 steps,
-                service -> turnstile.pass(() -> add(new LostDropJob(leading, service))));
+                service -> turnstile.pass(() -> add(new LostDropJob(node, leading.courier(), service))));
     }
 
     public Replies replies() {
@@ -280,85 +272,13 @@ public final class Proposer {
     }
 
     private Job jobFor(Ticket ticket) {
-        return switch (ticket.forward().command()) {
-            case Command.Call call -> {
-                var job = new CallJob(leading, admission, bars, ticket, call);
-                if (pipeline.tip().stamp() > ledger.certified().stamp()
-                        && !call.request().settles()
-                        && replies().expectsReads(ticket)) {
-                    early.add(job);
-                }
-                yield job;
-            }
-            case Command.Recall recall -> new RecallJob(node, bars, ticket, recall.request(), recall.layout());
-            case Command.Install install ->
-                new DeployJob(leading, rereads, ticket, install.release(), install.erased(), install.jar());
-            case Command.Activate activate ->
-                new DeployJob(leading, rereads, ticket, activate.release(), activate.erased(), null);
-            case Command.AwaitSweep _ -> Erasing.awaitSweep(ticket, node::now);
-            case Command.Equip equip ->
-                new RequestJob(
-                        ticket,
-                        cut -> Equipment.take(
-                                cut.writes(),
-                                cut.run().catalog(),
-                                equip.rows(),
-                                equip.last(),
-                                homes -> cut.add(new Item.Place(homes))));
-            case Command.Reserve reserve ->
-                new ReserveJob(ticket, reserve.holder(), new TurnWait(node, reserve.holder()));
-            case Command.Renew renew -> new RenewalJob(ticket, renew.holder());
-            case Command.Unreserve done -> new RequestJob(ticket, cut -> ReserveJob.end(cut, done.holder()));
-            case Command.Abandon abandon ->
-                new RequestJob(
-                        ticket,
-                        cut -> DeployJob.abandon(
-                                cut, abandon.release(), abandon.refused(), abandon.attempts(), node.limits()));
-            case Command.Withdraw withdraw ->
-                new RequestJob(ticket, cut -> DeployJob.withdraw(cut, withdraw.release()));
-            case Command.Condemn condemn ->
-                new RequestJob(ticket, cut -> DropJob.condemn(cut, condemn.name(), condemn.named()));
-            case Command.Drop drop -> new DropJob(leading, ticket, drop.name());
-            case Command.Messages messages -> mail.jobFor(ticket, messages.triage());
-            case Command.MoveShard move ->
-                new RequestJob(
-                        ticket,
-                        cut -> mover.request(
-                                        cut.writes(),
-                                        cut.run().catalog(),
-                                        cut.stamp(),
-                                        move.shard(),
-                                        move.group(),
-                                        move.follows())
-                                .toAnswer());
-            case Command.ProposeEpoch next ->
-                new RequestJob(
-                        ticket,
-                        cut -> EpochRegister.propose(cut.writes(), node.settings(), next.epoch(), next.change()));
-            case Command.WriteOff off ->
-                new RequestJob(
-                        ticket,
-                        cut -> mover.writeOff(
-                                cut.writes(), cut.run().catalog(), cut.stamp(), off.group(), off.epoch()));
-            case Command.RetireGroup retire ->
-                new RequestJob(
-                        ticket, cut -> mover.retire(cut.writes(), cut.run().catalog(), cut.stamp(), retire.epoch()));
-            case Command.DescribeShards survey ->
-                new RequestJob(
-                        ticket,
-                        cut -> Resharder.describe(cut.run().state(), cut.run().catalog(), survey.service()));
-            case Command.ReshardService reshard ->
-                new RequestJob(
-                        ticket,
-                        cut -> resharder.request(
-                                cut.writes(), cut.run().catalog(), cut.stamp(), reshard.service(), reshard.shards()));
-            case Command.Stop _ -> new RequestJob(ticket, cut -> FinalStop.put(cut.writes()));
-            case Command.Barrier _ ->
-                cut -> {
-                    cut.passBarrier(ticket);
-                    return true;
-                };
-        };
+        Job job = commandJobs.of(ticket);
+        if (job instanceof CallJob call
+                && pipeline.tip().stamp() > ledger.certified().stamp()
+                && replies().expectsReads(ticket)) {
+            early.add(call);
+        }
+        return job;
     }
 
     public Rejoiner rejoiner() {
@@ -409,7 +329,7 @@ public final class Proposer {
             return;
         }
         if (rejoiner.isApart() && jobCount() == 0 && TimerSorting.of(tip.state()) != null) {
-            add(new TimerJob(leading));
+            add(new TimerJob(node));
         }
         if (!sweeping && Sweep.isUnderWay(tip.state())) {
             sweeping = true;
