@@ -41,6 +41,10 @@ begins with the second in which it was drawn, so a new run is above that bound. 
 Rejoining after a lost majority used to raise both ends' counts. That is deleted. The three signs of a second founding stay, since they
 also protect ids and the homes of shards.
 
+Four of 600 runs of `OldDisksRun` showed a second cause. The group elected another replica in a term that it had used, and the other groups went on
+sending to the lost history's leader, so its queues stood still. A node that hears of two leaders in one term now counts that term as over (`Leaders`),
+and the group elects again. `RunTest` keeps the four seeds.
+
 ## What is left
 
 - A new message is still taken for an old one if the copy is older than 16 runs of its channel, and the cluster clock is also back

@@ -37,6 +37,13 @@ class RunTest {
     }
 
     @Test
+    void aGroupOnOldDisksIsHeardThoughItRepeatsATermUnderAnotherLeader() {
+        for (long seed : List.of(502L, 710L, 1_322L, 2_046L)) {
+            assertThat(OldDisksRun.of(seed, new Coverage(), null)).isEmpty();
+        }
+    }
+
+    @Test
     void aMajorityElectsInTheMiddleOfAChangeOfSize() {
         assertThat(Run.of(1_090, null).violations()).isEmpty();
     }

@@ -20,10 +20,17 @@ public final class Leaders {
     public boolean learn(int node, long term) {
         Topology topology = settings.topology();
         int group = topology.groupOf(node);
-        if (!topology.isVoter(node) || term <= terms[group]) {
+        if (!topology.isVoter(node)) {
             return false;
         }
-        terms[group] = term;
+        // A term has two leaders only if its group has gone back to old disks. Nobody can tell which is the present
+        // one,
+        // so the term counts as over, and the group elects again once it hears of that.
+        boolean repeated = term > 0 && term == terms[group] && replicas[group] != topology.replicaOf(node);
+        if (term <= terms[group] && !repeated) {
+            return false;
+        }
+        terms[group] = repeated ? term + 1 : term;
         replicas[group] = topology.replicaOf(node);
         version++;
         return true;
