@@ -26,7 +26,7 @@ public final class Leaders {
         // A term has two leaders only if its group has gone back to old disks. Nobody can tell which is the present
         // one,
         // so the term counts as over, and the group elects again once it hears of that.
-        boolean repeated = term > 0 && term == terms[group] && replicas[group] != topology.replicaOf(node);
+        boolean repeated = term > 0 && term == terms[group] && node != node(group);
         if (term <= terms[group] && !repeated) {
             return false;
         }

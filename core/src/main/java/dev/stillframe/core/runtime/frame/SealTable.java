@@ -227,7 +227,7 @@ final class SealTable {
             boolean present = topology.hasGroup(group);
             OrderReport word = OrderReport.read(in, stamp, present ? words[group] : OrderReport.NONE);
             if (present) {
-                if (term > leaders.term(group)) {
+                if (term >= leaders.term(group)) {
                     leaders.learn(topology.node(group, leader), term);
                 }
                 seal(group, stamp);
