@@ -21,10 +21,10 @@ None of these adds state, so a crash between two steps has nothing to leave half
 
 | Question | Option | Verdict |
 |---|---|---|
-| When to check a lookup | Always | A hash for each of a page's lookups |
+| When to check a `get` | Always | A hash for each of a page's lookups |
 | | Only if it finds nothing | Chosen. By rule 1, a row that is found was sought in the right shard |
-| A routed scan that fixes no shard key | Refuse it | Breaks right programs, such as one that scans from a key with an open end |
-| | Return the shard's rows | Chosen, and the manual says so |
+| A routed scan that fixes no shard key | Return the shard's rows | Built first. It gave parts of answers ([bug 520](bug-520-keyed-scan-misses-rows.md)) |
+| | Judge it by its prefix, or the key that it starts at | Chosen. That entry has the other options |
 | A routed read of a `perShard` table | Refuse it | Breaks a shard's own counters and indexes |
 | | Allow it | Chosen |
 | A message for an undeclared table | Fail it | Its callback would hear of a failure, and a retry would run out of order |
@@ -41,12 +41,12 @@ None of these adds state, so a crash between two steps has nothing to leave half
 | | Refuse that deployment for so long | Keeps the remedy out for ten minutes, while calls are refused |
 | | Keep `Rerouting` | Chosen. It compares no code, and acts only where a constructor assigns to a shard key. It can go with the last data that 0.3.0 wrote |
 
-The verifier does not apply rule 3, so proofs of 0.3.0 with a computed key still verify. It does apply rule 2, so a proof of 0.3.0 whose routed read missed a
-declared row in the wrong shard no longer does.
+The verifier does not apply rule 3, so proofs of 0.3.0 with a computed key still verify. It applies rule 2 only to proofs of format 3
+([bug 522](bug-522-old-proof-of-refused-read.md)).
 
 ## Cost
 
-A lookup that finds its row pays nothing. One that finds none pays for a hash. In a loop over 1,024 keys on an AMD EPYC that other work shared, that took 3 to 8 ns for an
+A `get` that finds its row pays nothing. One that finds none pays for a hash, and so does a routed scan. In a loop over 1,024 keys on an AMD EPYC that other work shared, that took 3 to 8 ns for an
 `Integer`, 15 to 21 ns for a record's `long` field, and 43 to 48 ns for a `String` of 16 characters.
 
 `bench stages --scale 0.05 --seconds 3` ran six times on 0.3.0 and six times with these rules, alternately. A page took 39.9 to 49.8 µs (mean 45.7) and

@@ -48,14 +48,16 @@ import org.jspecify.annotations.Nullable;
 final class Rerun implements Source {
     private final Settings settings;
     private final Map<Integer, ProvenGroup> groups;
+    private final boolean strict;
     private final Map<Deployment, Catalog> catalogs = new LinkedHashMap<>();
     private final Set<String> missingJars = new TreeSet<>();
     private Catalog opening = Catalog.EMPTY;
     private @Nullable String gap;
 
     /** {@code settings} are those of the node that answered, without its secrets. */
-    Rerun(Settings settings, Map<Integer, ProvenGroup> groups, Releases releases) throws InvalidProof {
+    Rerun(Settings settings, Map<Integer, ProvenGroup> groups, Releases releases, boolean strict) throws InvalidProof {
         this.settings = settings;
+        this.strict = strict;
         this.groups = groups;
         for (Map.Entry<Integer, ProvenGroup> group : groups.entrySet()) {
             Deployment deployment = deploymentOf(group.getKey(), group.getValue());
@@ -175,6 +177,11 @@ final class Rerun implements Source {
     @Override
     public void move(int group, Question question, Terms terms, Extras extras, Consumer<Conclusion> done) {
         throw new IllegalStateException("a proof holds every row, so no call moves");
+    }
+
+    @Override
+    public boolean isStrict() {
+        return strict;
     }
 
     @Override

@@ -80,7 +80,9 @@ public final class Verifier {
     private Verified check(SavedAnswer answer) throws InvalidProof {
         Proof proof = answer.proof();
         Settings node = new Settings(keys.topology(), proof.node(), limits, new byte[0], new byte[0], Long.MAX_VALUE);
-        Chain chain = new Rerun(node, provenGroups(answer), releases).run(proof.call(), answer.frame());
+        // The releases that wrote older formats answered some reads that a node now refuses.
+        boolean older = proof.format() < Proof.FORMAT;
+        Chain chain = new Rerun(node, provenGroups(answer), releases, !older).run(proof.call(), answer.frame());
         JsonValue result = resultOf(chain);
         if (!result.sameAs(answer.result())) {
             throw new InvalidProof("the result is not what the code computes from the proven rows");
@@ -90,8 +92,7 @@ public final class Verifier {
         }
         // This comes last only because the checks above can say more about what is wrong.
         byte[] statement = proof.statement(answer.frame(), answer.token(), answer.traceDigest());
-        if (!keys.hasSigned(
-                proof.node(), answer.frame(), proof.format() < Proof.FORMAT, statement, answer.signature())) {
+        if (!keys.hasSigned(proof.node(), answer.frame(), older, statement, answer.signature())) {
             throw new InvalidProof("the call, the frame, the token, the trace or the proof is not as "
                     + keys.topology().nodeName(proof.node()) + " signed it");
         }

@@ -8,6 +8,7 @@ import dev.stillframe.core.reads.proof.Evidence;
 import dev.stillframe.core.reads.proof.Signature;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
@@ -47,23 +48,39 @@ record Forger(Topology topology, List<byte[]> signingKeys) {
 
     /** An answer of one group, with a certificate of these nodes. With {@link Evidence#NO_EPOCH} it has format 2. */
     byte[] certified(ObjectNode honest, long epoch, int... nodes) throws InvalidProof {
+        return certified(honest, epoch, _ -> nodes);
+    }
+
+    /** The answer in format 2, certified by the replicas that have certified it. */
+    byte[] inOlderFormat(ObjectNode honest) throws InvalidProof {
+        return certified(
+                honest,
+                Evidence.NO_EPOCH,
+                evidence -> evidence.certificate().stream()
+                        .mapToInt(Signature::node)
+                        .toArray());
+    }
+
+    private byte[] certified(ObjectNode honest, long epoch, Function<Evidence, int[]> signers) throws InvalidProof {
         SavedAnswer saved = SavedAnswer.parse(Shop.bytes(honest), topology);
-        Evidence evidence = saved.proof().groups().getFirst();
         ObjectNode answer = honest.deepCopy();
-        ObjectNode group = answer.withObject("/proof/groups/0").put("epoch", epoch);
-        if (epoch == Evidence.NO_EPOCH) {
-            answer.withObject("/proof").put("format", 2);
-            group.remove("epoch");
-        }
-        byte[] statement = Signature.statement(
-                answer.at("/proof/format").asInt(),
-                saved.proof().cluster(),
-                evidence.group(),
-                epoch,
-                evidence.shown().digest(saved.frame()));
-        ArrayNode certificate = group.putArray("certificate");
-        for (int node : nodes) {
-            certificate.addObject().put("node", topology.nodeName(node)).put("signature", sign(node, statement));
+        for (int place = 0; place < saved.proof().groups().size(); place++) {
+            Evidence evidence = saved.proof().groups().get(place);
+            ObjectNode group = answer.withObject("/proof/groups/" + place).put("epoch", epoch);
+            if (epoch == Evidence.NO_EPOCH) {
+                answer.withObject("/proof").put("format", 2);
+                group.remove("epoch");
+            }
+            byte[] statement = Signature.statement(
+                    answer.at("/proof/format").asInt(),
+                    saved.proof().cluster(),
+                    evidence.group(),
+                    epoch,
+                    evidence.shown().digest(saved.frame()));
+            ArrayNode certificate = group.putArray("certificate");
+            for (int node : signers.apply(evidence)) {
+                certificate.addObject().put("node", topology.nodeName(node)).put("signature", sign(node, statement));
+            }
         }
         return signedAfresh(answer);
     }

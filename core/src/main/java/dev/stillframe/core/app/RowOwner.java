@@ -128,8 +128,7 @@ public final class RowOwner {
         }
         return updateKeyHash.getAsLong() == hashOf(key)
                 ? whyNotIn(key, updateKeyHash.getAsLong(), shard, shards)
-                : describe(key) + " has another shard key than this update, since the table is sharded by " + this
-                        + ". Send the row to an update of its own shard key, or load many with the client's load";
+                : describe(key) + " has another shard key than this update, since the table is sharded by " + this;
     }
 
     /** Null if the row belongs in that shard. */
@@ -137,12 +136,28 @@ public final class RowOwner {
         return whyNotIn(key, hashOf(key), shard, shards);
     }
 
-    /** The same of the rows whose keys have these leading components. Null too if those leave the shard key open. */
-    public @Nullable String whyNonePrefixedIn(Object[] leading, int shard, int shards) {
+    /** The same of all the rows whose keys have these leading components. */
+    public @Nullable String whyNotAllPrefixedIn(Object[] leading, int shard, int shards) {
         OptionalLong hash = table.key().shardHashFixedBy(leading, field);
-        return hash.isEmpty() || table.service().shardOf(hash.getAsLong(), shards) == shard
+        if (hash.isEmpty()) {
+            return "the rows with this prefix" + lieEverywhere();
+        }
+        return table.service().shardOf(hash.getAsLong(), shards) == shard
                 ? null
-                : "this range of " + table + belongsElsewhere(hash.getAsLong(), shard, shards);
+                : "this prefix of " + table + belongsElsewhere(hash.getAsLong(), shard, shards);
+    }
+
+    /** Null if a range that starts at this key can be meant for one shard key's rows, and those belong in that shard. */
+    public @Nullable String whyNoRangeFrom(Object start, int shard, int shards) {
+        if (field.isEmpty()) {
+            return "the rows of any range" + lieEverywhere();
+        }
+        String elsewhere = whyNotIn(start, shard, shards);
+        return elsewhere == null ? null : "at the scan's bound, " + elsewhere;
+    }
+
+    private String lieEverywhere() {
+        return " of " + table + " lie in every shard, since the table is sharded by " + this;
     }
 
     private @Nullable String whyNotIn(Object key, long hash, int shard, int shards) {

@@ -102,11 +102,6 @@ public abstract class KeyCodec {
         return OptionalLong.empty();
     }
 
-    /** The leading components that two records have in common, and so every key between them has. */
-    public Object[] commonPrefix(Object one, Object other) {
-        return new Object[0];
-    }
-
     /** Tells apart types whose keys' bytes mean different things. No upgrade that can read the keys changes it. */
     public String layout() {
         return value.type.getSimpleName();

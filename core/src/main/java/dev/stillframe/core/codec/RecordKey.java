@@ -2,7 +2,6 @@ package dev.stillframe.core.codec;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -60,19 +59,6 @@ final class RecordKey extends KeyCodec {
         var whole = new Encoder();
         writePrefix(leading, whole);
         return OptionalLong.of(fnv1a(whole.toBytes()));
-    }
-
-    @Override
-    public Object[] commonPrefix(Object one, Object other) {
-        List<Object> common = new ArrayList<>();
-        for (int i = 0; i < components.length; i++) {
-            Object own = components[i].checked(access.get(one, i));
-            if (!components[i].identity(own).equals(components[i].identity(access.get(other, i)))) {
-                break;
-            }
-            common.add(own);
-        }
-        return common.toArray();
     }
 
     @Override

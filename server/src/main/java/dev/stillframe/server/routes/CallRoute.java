@@ -10,6 +10,7 @@ import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.call.WrongShard;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
@@ -147,11 +148,13 @@ final class CallRoute {
     /** An exception's message can quote any row that the call read, so it takes the same right as a proof. */
     static Response shownTo(ClientKey caller, Request request, Response response) {
         if (response instanceof Failure failure && failure.code() == Code.SERVICE_ERROR && !caller.mayAskForProofs()) {
+            String summary = WrongShard.summaryOf(failure);
+            String shown = summary != null
+                    ? summary + " The node's log has the detail"
+                    : request.service() + "." + request.method()
+                            + " met a bug in a service. The node's log has the exception";
             return new Failure(
-                    Code.SERVICE_ERROR,
-                    request.service() + "." + request.method()
-                            + " met a bug in a service. The node's log has the exception, and a key made with --proofs is shown it",
-                    failure.position());
+                    Code.SERVICE_ERROR, shown + ", and a key made with --proofs is shown it", failure.position());
         }
         return response;
     }

@@ -7,6 +7,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.call.WrongShard;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +23,24 @@ class CallRouteTest {
             assertThat(failure.message()).startsWith("shop.buy ").doesNotContain("vault", "12x4");
         });
         assertThat(shown(false, NO)).isEqualTo(NO);
+    }
+
+    @Test
+    void anyKeySeesWhatACallInTheWrongShardMustMendButNotTheRow() {
+        Failure wrong = WrongShard.GET.of("vault.pin", "vault.pins", "shop.buy > vault-1.pin", "the row 1234");
+
+        assertThat(shown(true, wrong)).isEqualTo(wrong);
+        assertThat(((Failure) shown(false, wrong)).message())
+                .startsWith("wrong shard: vault.pin looks for a row of another shard in vault.pins. Call a method")
+                .doesNotContain("1234", "vault-1");
+    }
+
+    @Test
+    void anExceptionThatQuotesSuchAFailureStaysHidden() {
+        String quoted = WrongShard.GET.of("1234", "t", "p", "d").message();
+
+        assertThat(((Failure) shown(false, new Failure(Code.SERVICE_ERROR, "vault.pin threw " + quoted))).message())
+                .doesNotContain("1234");
     }
 
     private static Response shown(boolean proofs, Failure failure) {

@@ -9,10 +9,18 @@ final class ShardBugs {
                     new PlantedBug(
                             "A get in the wrong shard finds nothing",
                             "group/run/Run.java",
-                            "unless(RowPlaces.whyNotSought(shard, table, key), Optional.empty())",
-                            "Optional.empty()"),
+                            "RowPlaces.whyNotSought(shard, table, key)",
+                            "null"),
                     "WrongShardTest",
                     "theRefusalNamesTheRowAndBothShards"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A scan that finds some rows may miss those of other shards",
+                            "group/run/Run.java",
+                            "return rows != null &&",
+                            "return rows != null && rows.isEmpty() &&"),
+                    "WrongShardTest",
+                    "aScanOfRowsThatLieInEveryShardFailsThoughItFindsSome"),
             new ScriptedBug(
                     new PlantedBug(
                             "An update goes on after a lookup in the wrong shard",

@@ -48,6 +48,7 @@ class WrongShardTest {
                 }
                 public static int echo(Update cx, @ShardKey String via) { return 0; }
                 public static void back(Update cx, String owner, Outcome<Integer> outcome) { cx.get(NAMES, owner); }
+                static int rowsOf(String owner, List<Row<Id, Integer>> rows) { return (int) rows.stream().filter(row -> row.key().owner().equals(owner)).count(); }
                 static int find(Context cx, Look look) {
                     String owner = look.owner();
                     try {
@@ -64,9 +65,17 @@ class WrongShardTest {
                                 yield cx.get(NAMES, owner).orElse(0);
                             }
                             case "own" -> cx.get(OWN, owner).orElse(0);
-                            case "shortPrefix" -> cx.scanPrefix(DAYS, 9, 8).size();
-                            case "open" -> cx.scan(BILLS, new Id("z" + owner, 0), null, 9).size();
-                            default -> cx.scan(BILLS, new Id("y" + owner, 0), new Id("z" + owner, 0), 9).size();
+                            case "toNextKey" -> cx.scan(BILLS, new Id(owner, 0), new Id(owner + "!", 0), 9).size();
+                            case "backFromNextKey" -> cx.scanBackward(BILLS, new Id(owner, 0), new Id(owner + "!", 0), 9).size();
+                            case "openEnd" -> rowsOf(owner, cx.scan(BILLS, new Id(owner, 0), null, 9));
+                            case "openStart" -> rowsOf(owner, cx.scanBackward(BILLS, null, new Id(owner, 9), 9));
+                            case "shortPrefix" -> cx.scanPrefix(DAYS, 9, 7).size();
+                            case "partOfWholeKey" -> cx.scanPrefix(WHOLE, 9, owner).size();
+                            case "rangeOfWholeKeys" -> cx.scan(NAMES, look.via(), null, 9).size();
+                            case "all" -> cx.scan(NAMES, null, null, 9).size();
+                            case "noPrefix" -> cx.scanPrefix(BILLS, 9).size();
+                            case "upTo" -> cx.scan(DAYS, null, new Dated(8, ""), 9).size();
+                            default -> throw new AssertionError();
                         };
                     } catch (Throwable e) { return -1; }
                 }
@@ -83,7 +92,20 @@ class WrongShardTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"get", "getField", "prefix", "longPrefix", "wholePrefix", "range", "backward"})
+    @ValueSource(
+            strings = {
+                "get",
+                "getField",
+                "prefix",
+                "longPrefix",
+                "wholePrefix",
+                "range",
+                "backward",
+                "toNextKey",
+                "backFromNextKey",
+                "openEnd",
+                "openStart"
+            })
     void aLookupFindsItsRowOrFailsWhoeverMakesItAndWhateverIsCaught(String how) {
         List<String> outcomes = reads("bills.look", how);
 
@@ -99,7 +121,8 @@ class WrongShardTest {
         assertThat(reads("bills.look", "get")).containsOnly("1", "service_error");
         assertThat(stage.read(0, "front.call", look(stranger(), "get")).message())
                 .containsPattern("the row \"ann\" of bills.names belongs in bills-., not in bills-.")
-                .contains("bills-", ".look looks in the wrong shard", "askAll");
+                .startsWith("wrong shard: bills.look looks for a row of another shard in bills.names")
+                .contains("askAll", "front.call > bills-");
     }
 
     @Test
@@ -119,7 +142,17 @@ class WrongShardTest {
 
     @Test
     void aRowThatIsMissingInItsOwnShardIsNoFailure() {
-        for (String how : List.of("get", "getField", "prefix", "longPrefix", "range", "backward")) {
+        for (String how : List.of(
+                "get",
+                "getField",
+                "prefix",
+                "longPrefix",
+                "range",
+                "backward",
+                "toNextKey",
+                "backFromNextKey",
+                "openEnd",
+                "openStart")) {
             assertThat(NAMES)
                     .allSatisfy(name -> assertThat(stage.read(
                                             0,
@@ -131,9 +164,20 @@ class WrongShardTest {
     }
 
     @Test
-    void aScanThatFixesNoShardKeySeesItsShardAndSoDoesAnyLookupOfItsOwnTable() {
-        for (String how : List.of("shortPrefix", "open", "wide")) {
-            assertThat(reads("bills.look", how)).containsOnly("0");
+    void aScanOfRowsThatLieInEveryShardFailsThoughItFindsSome() {
+        for (String how : List.of("shortPrefix", "partOfWholeKey", "rangeOfWholeKeys")) {
+            assertThat(reads("bills.look", how)).containsOnly("service_error");
+            assertThat(updates("bills.change", how)).containsOnly("service_error");
+        }
+        assertThat(stage.read(0, "front.everywhere", "{'owner':'ann','how':'shortPrefix'}")
+                        .outcome())
+                .isEqualTo("1");
+    }
+
+    @Test
+    void aScanWithNoStartSeesItsShardAndSoDoesAnyLookupOfItsOwnTable() {
+        for (String how : List.of("all", "noPrefix", "upTo")) {
+            assertThat(reads("bills.look", how)).isEqualTo(reads("bills.look", "own"));
         }
         assertThat(reads("bills.look", "own")).containsOnly("0", "1");
     }

@@ -13,6 +13,7 @@ import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.WrongShard;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,7 +138,10 @@ public abstract class Run {
     public final <K, V> List<Row<K, V>> scanPrefix(Table<K, V> table, int limit, Object... components) {
         TableType type = Tables.own(shard, table);
         List<?> rows = scan(type, Tables.prefixed(shard, type, components, limit));
-        return cast(mayBeElsewhere(type, rows) ? unless(RowPlaces.whyNotScanned(shard, type, components), rows) : rows);
+        return cast(
+                isHeldToItsShard(rows)
+                        ? unless(WrongShard.SCAN, type, RowPlaces.whyNotPrefixed(shard, type, components), rows)
+                        : rows);
     }
 
     public final void log(String line) {
@@ -154,7 +158,11 @@ public abstract class Run {
     protected final <V> Optional<V> noRow(TableType table, Object key) {
         return wasCalledByNumber()
                 ? Optional.empty()
-                : unless(RowPlaces.whyNotSought(shard, table, key), Optional.empty());
+                : unless(WrongShard.GET, table, RowPlaces.whyNotSought(shard, table, key), Optional.empty());
+    }
+
+    protected final Failure wrongShard(WrongShard mistake, TableType table, String detail) {
+        return mistake.of(shard.service().name() + "." + method.name(), table.toString(), path(), detail);
     }
 
     /** Ends this run. The service's code returns at once, and never sees the value. */
@@ -210,21 +218,23 @@ public abstract class Run {
     private List<?> scanBetween(
             TableType table, @Nullable Object from, @Nullable Object to, int limit, boolean backward) {
         List<?> rows = scan(table, Tables.range(shard, table, from, to, limit, backward));
-        return from != null && to != null && mayBeElsewhere(table, rows)
-                ? unless(RowPlaces.whyNotScanned(shard, table, table.key().commonPrefix(from, to)), rows)
+        // The upper bound is not in the range, and is often the next shard key's first. So the lower one says more.
+        Object start = from == null && backward ? to : from;
+        return start != null && isHeldToItsShard(rows)
+                ? unless(WrongShard.SCAN, table, RowPlaces.whyNotScannedFrom(shard, table, start), rows)
                 : rows;
     }
 
     /** A scan that has halted gives null. */
-    private boolean mayBeElsewhere(TableType table, @Nullable List<?> rows) {
-        return table.owner() != null && rows != null && rows.isEmpty() && !wasCalledByNumber();
+    private boolean isHeldToItsShard(@Nullable List<?> rows) {
+        return rows != null && !wasCalledByNumber();
     }
 
-    private <T> T unless(@Nullable String misplaced, T nothing) {
+    private <T> T unless(WrongShard mistake, TableType table, @Nullable String misplaced, T found) {
         if (misplaced == null) {
-            return nothing;
+            return found;
         }
-        refuse(new Failure(Code.SERVICE_ERROR, path() + " looks in the wrong shard: " + misplaced));
+        refuse(wrongShard(mistake, table, misplaced));
         return halt();
     }
 

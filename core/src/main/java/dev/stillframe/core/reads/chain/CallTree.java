@@ -192,7 +192,8 @@ final class CallTree {
         Question question = Question.of(asked, host.limits);
         try {
             Invocation placed = decode(
-                    question::toString, () -> groups.place(asked, catalog -> question.bind(catalog, host.limits)));
+                    question::toString,
+                    () -> groups.place(asked, catalog -> question.bind(catalog, host.limits, host.source.isStrict())));
             Call call = new Call(asker, caller, placed.shard(), placed.method(), placed.argument(), placed.byNumber());
             call.editNotes().callersCodec = asked.method().result();
             return call;

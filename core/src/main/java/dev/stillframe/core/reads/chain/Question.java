@@ -59,6 +59,11 @@ public record Question(String shard, String method, byte[] argument, int shards,
     }
 
     public Invocation bind(Catalog catalog, Limits limits) throws Refusal {
+        return bind(catalog, limits, true);
+    }
+
+    /** @param strict as {@link Source#isStrict} */
+    Invocation bind(Catalog catalog, Limits limits, boolean strict) throws Refusal {
         // While a service is resharded, a caller and its callee may disagree about which shards there are.
         Shard callee;
         ServiceMethod read;
@@ -70,7 +75,9 @@ public record Question(String shard, String method, byte[] argument, int shards,
             throw new Refusal(Code.UNAVAILABLE, "a group runs another release in this frame: " + e.getMessage());
         }
         Invocation bound = Arguments.<@Nullable Invocation>convert(callee, limits, Code.SERVICE_ERROR, () -> {
-            StoredFields.requireKnown(read.argument(), argument);
+            if (strict) {
+                StoredFields.requireKnown(read.argument(), argument);
+            }
             Object value = read.argument().fromBytes(argument);
             Shard owner = callee.count() == shards
                     ? callee

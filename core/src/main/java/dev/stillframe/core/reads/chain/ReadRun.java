@@ -348,7 +348,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
 
     @Override
     protected boolean wasCalledByNumber() {
-        return call.byNumber;
+        return call.byNumber || !host.source.isStrict();
     }
 
     @Override

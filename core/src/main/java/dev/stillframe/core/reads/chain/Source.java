@@ -53,6 +53,14 @@ public interface Source {
     /** Has a call run by a replica of a group. */
     void move(int group, Question question, Terms terms, Extras extras, Consumer<Conclusion> done);
 
+    /**
+     * Whether a call is refused if it looks for another shard's rows, or is passed a field that its code lacks. Only the
+     * check of an answer that was given without those refusals goes without them.
+     */
+    default boolean isStrict() {
+        return true;
+    }
+
     /** Why a group is not answering, if it is not. */
     @Nullable
     String trouble(int group);

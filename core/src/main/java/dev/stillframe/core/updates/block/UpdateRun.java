@@ -41,6 +41,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Result;
+import dev.stillframe.core.runtime.call.WrongShard;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -197,8 +198,10 @@ final class UpdateRun extends Run implements Update {
         // A message waits for the version that declares the table. A client is told the remedy, which a service's error
         // would hide.
         Code untilDeclared = task.letter() != null ? Code.UNAVAILABLE : Code.BAD_REQUEST;
-        refuse(new Failure(
-                table.isUndeclared() ? untilDeclared : Code.SERVICE_ERROR, path() + " cannot write here: " + reason));
+        refuse(
+                table.isUndeclared()
+                        ? new Failure(untilDeclared, path() + " cannot write here: " + reason)
+                        : wrongShard(WrongShard.WRITE, table, reason));
         haltIfRefused();
     }
 

@@ -1,0 +1,103 @@
+package dev.stillframe.verifier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.simulator.LinkFault;
+import dev.stillframe.simulator.SimulatedCluster;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A read that a node would refuse has no valid proof, except in the formats of the releases that answered it. */
+class RefusedReadsTest {
+    private static final String SOURCE = """
+            @Application(name = "bank", services = {Front.class, Bills.class}) class Bank {}
+            record Look(@ShardKey Integer via, int owner) {}
+            record Dated(int day, int owner) {}
+            record Note(String text FIELD) {}
+            @Service(name = "front") class Front {
+                @Exposed public static String pass(Read cx, Note note) { return "EDITION " + cx.askShard(1, Bills::edition, note).get(); }
+            }
+            @Service(name = "bills", shards = 2) class Bills {
+                static final Table<Dated, Integer> DAYS = Table.of("days", Dated.class, Integer.class).shardedBy("owner");
+                @Exposed public static int home(Read cx, @ShardKey int owner) { return cx.shard(); }
+                @Exposed public static int get(Read cx, Look look) { return cx.get(DAYS, new Dated(7, look.owner())).orElse(0); }
+                @Exposed public static int scan(Read cx, Look look) { return cx.scanPrefix(DAYS, 9, 7).size(); }
+                public static String edition(Read cx, Note note) { return "EDITION"; }
+            }
+            """;
+    private static final byte[] FIRST =
+            TestJars.compile(SOURCE.replace("EDITION", "first").replace("FIELD", ""));
+    private static final byte[] SECOND =
+            TestJars.compile(SOURCE.replace("EDITION", "second").replace("FIELD", ", String colour"));
+
+    private final SimulatedCluster cluster = SimulatedCluster.start(new Topology(3, 3), Limits.DEFAULTS, 1);
+    private final Forger forger = Forger.of(cluster);
+    private final Verifier verifier = new Verifier(
+            new PublicKeys(
+                    cluster.topology(),
+                    IntStream.range(0, 9)
+                            .mapToObj(node -> List.of(forger.publicKey(node)))
+                            .toList()),
+            Limits.DEFAULTS,
+            List.of(FIRST, SECOND));
+
+    RefusedReadsTest() {
+        cluster.deploy(FIRST, 1);
+        cluster.timeline().runFor(100_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"get", "scan"})
+    void aLookupInTheWrongShard(String method) throws InvalidProof {
+        ObjectNode answer = prove("bills-0", method, "{\"owner\": " + keyOf(1) + "}");
+        assertThat(verifier.verify(Shop.bytes(answer)).result()).isEqualTo("0");
+
+        answer.withObject("/proof/call")
+                .put("service", "bills")
+                .put("argument", "{\"via\": " + keyOf(0) + ", \"owner\": " + keyOf(1) + "}");
+
+        assertHoldsOnlyInTheOlderFormat(answer, "0", "wrong shard");
+    }
+
+    @Test
+    void aNewFieldThatIsPassedToTheOlderJar() throws InvalidProof {
+        cluster.submitDeployment(0, SECOND, 1, _ -> {});
+        cluster.network().add(LinkFault.lag(Set.of(0), Set.of(6, 7, 8), 400_000));
+        ObjectNode answer = prove("front", "pass", "{\"text\": \"a\"}");
+        for (int tries = 0; tries < 200 && !answer.get("result").asText().equals("second first"); tries++) {
+            cluster.timeline().runFor(20_000);
+            answer = prove("front", "pass", "{\"text\": \"a\"}");
+        }
+
+        answer.withObject("/proof/call").put("argument", "{\"text\": \"a\", \"colour\": \"red\"}");
+
+        assertHoldsOnlyInTheOlderFormat(answer, "\"second first\"", "lacks one of its fields");
+    }
+
+    private void assertHoldsOnlyInTheOlderFormat(ObjectNode answer, String result, String refusal) throws InvalidProof {
+        assertThat(verifier.verify(forger.inOlderFormat(answer)).result()).isEqualTo(result);
+        assertThatThrownBy(() -> verifier.verify(forger.signedAfresh(answer)))
+                .isInstanceOf(InvalidProof.class)
+                .hasMessageContaining(refusal);
+    }
+
+    private int keyOf(int shard) {
+        return IntStream.range(0, 64)
+                .filter(key -> prove("bills", "home", "" + key).get("result").asInt() == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private ObjectNode prove(String service, String method, String argument) {
+        return Shop.tree(cluster.call(4, Shop.request(service, method, argument)));
+    }
+}
