@@ -121,6 +121,16 @@ public final class Entries {
         terms[0] = term;
     }
 
+    /** The lowest index after which the entries up to {@code through} take at most this much of the heap. */
+    long startOfTail(long through, long mostHeapBytes) {
+        long start = Math.max(through, startIndex);
+        long bytes = 0;
+        while (start > startIndex && (bytes += heapBytesOf(slot(start), slot(start))) <= mostHeapBytes) {
+            start--;
+        }
+        return start;
+    }
+
     private long heapBytesOf(int firstSlot, int lastSlot) {
         long bytes = 0;
         for (int slot = firstSlot; slot <= lastSlot; slot++) {

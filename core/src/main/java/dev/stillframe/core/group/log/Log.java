@@ -128,14 +128,10 @@ public final class Log {
         compacted = true;
     }
 
-    /** Drops the entries that a durable checkpoint at {@code index} covers, but for the last {@code tailBytes}. */
+    /** Drops the entries that a durable checkpoint at {@code index} covers, but for the last that fit in {@code tailBytes} of heap. */
     public void compact(long index, long tailBytes) {
         long covered = Math.min(index, durableIndex);
-        long start = entries.startIndex();
-        while (start < covered && entries.bytesBetween(start, covered) > tailBytes) {
-            start++;
-        }
-        entries.dropThrough(start);
+        entries.dropThrough(entries.startOfTail(covered, tailBytes));
         compacted = true;
     }
 
