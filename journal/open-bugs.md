@@ -1,34 +1,18 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, which `expected-failures` there lists.
-A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 143.
+A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 600.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
-| 40 | The disk of a group's only replica serves alone after the group has grown, if no peer can reach it | Its files are those of an ordinary restart of a group of one. It is fixed with a peer up | `old-disk-no-peer` |
-| 24 | The first files of a restored cluster, put back on all of a group's disks while every other node stops too, pass for a first start. Later messages are swallowed | Keeping every restored group apart was tried, and refused an honest restore while one group had not started | `restored-files-swallow-messages` |
-| 10 | After a rollback, a record that is made in an old one's place is taken for it, and gets its hidden fields. Some copies that are staged for later lack them ([bug 294](bug-294-counted-copy-outlives-rollback.md)) | The old version has the same code for an edit as for a replacement, and for a copy as for a new item. Refusing every write to such a row is possible, and was declined, since a rollback must keep serving. A second tester agrees that nothing keeps both uses | `new-record-inherits-field` |
-| 6 | A put into the wrong shard is acknowledged and never found, if the table declares nothing, and is held in an object or read by a computed key | The code does not tell whose such a row is. Refusing in doubt was tried, and caused bug 180 | `held-table-misplaces-rows` |
-| 51 | Data of 0.1.0 is adopted with a group struck out and the ports moved, if that group exchanged no message with the rest, and held unsharded services or few keys | No trace of it is left. Asking for `data/adopt` at every empty shard was tried, and refused an honest upgrade | `struck-out-group-leaves-no-trace` |
-| 56 | Behind a proxy that resends and does not list its tries, a committed update is reported as refused | A verdict covers only the last try. Doubting every proxy was tried, and caused bug 241 | `unlisted-resend-denies-commit` |
-| 393 | After an interrupted `drop` and a lost return of the service, a group stays apart. The only way on deletes the new service's rows | `deploy` asks for the drop, and `drop` for the deployment. Found by the tester of the fixes to commands (a model). No fix was tried: to drop in that group alone would touch the live service's messages | `half-drop-blocks-lost-deployment` |
-| 379 | A message that zeroes a field leaves the old value, if a new jar has removed the field | [Its file](bug-379-zeroed-field-outlives-second-rollback.md) says what was tried | `zeroed-field-outlives-removal` |
-| 405 | Records lose a removed field if a constructor drops some that look alike, or drops one and makes another | [Its file](bug-405-changed-rows-mispaired.md) has the three rules that were tried | `trimmed-list-drops-twins-fields`, `default-beside-dropped-line-drops-fields` |
-| 141 | Among colliding hash keys, `equals` is called in a random order, so its effects and its cost vary | [One fix was tried](bug-141-equals-order-differs.md) | `equals-count-differs` |
-| 209 | A method that 0.2.0 removed counts as a new one when it returns, if its last jar is no longer among the three kept | Nothing has its shard key. [The kept jars are used](bug-209-retry-after-component-shard-key.md) | `long-gone-method-returns-with-other-key` |
-| 11 | A deployment's fence is ignored if a node of 0.2.0 takes the deployment, or comes to lead between its rounds | That node knows no fence. [This release's refuse](bug-011-rollout-row.md) | `old-deployer-ignores-fence` |
-| 134 | After a shrinking, the smaller majority counts for the 9 s before the command, and for all earlier frames if 0.2.0 did it | A read that is under way may honestly use it. Older frames are fixed | `minority-of-five-signs-young-frame` |
 | 406 | A deployment ends a node whose application has constants of 22% of the heap, and rows of 12% | By the code, `Deployer` loads the jar beside the running and a spare one, and reserves nothing. Found by the tester of the last fixes (a model). No fix was tried | `deployment-with-constants-ends-leader` |
 | 328 | Two handlers that send large messages fill the handlers' reserve, and a third that adds more than it frees waits for good | Each counts as making room for the other. Bug 325's fix left this part of bug 300, since a purge looks the same. [A smaller reserve](bug-328-two-handlers-fill-the-reserve.md) was tried. Found by the tester of the last fixes (a model) | `two-handlers-fill-the-reserve` |
 | 300 | Many short queues fill the handlers' reserve, and no message runs | Each takes one large message before the bound applies. Shown by the tester of the unscripted remainders (a model). Bounds for [320](bug-320-own-outcomes-fill-their-group.md) and [328](bug-328-two-handlers-fill-the-reserve.md) were tried, and dropped | `short-queues-fill-the-reserve` |
 | 320 | The outcomes of a shard's messages to itself fill its group, and no callback runs. No queue of outcomes has a bound but its group's memory | They lie in one queue, behind the requests that have yet to run. Found by the tester of the fixes to queues (a model). Holding the handlers back was tried, and caused bug 317. So was [failing them](bug-320-own-outcomes-fill-their-group.md) | `own-outcomes-fill-their-group` |
 | 212 | A handler that passes the time or an id to more slow calls than fit in one try never ends, while other updates of its shard take those | Keeping its time past such an update was tried, and turned the time back | `overtaken-handler-never-ends` |
-| 289 | A jar that 0.2.0 deployed twice counts as a rollback after `upgrade`, so some updates of rows with a removed field are refused until a new jar is deployed | The fix of bug 274 caused it, and stays since that bug lost data. The list of past releases is the same in both cases | `redeploy-before-upgrade-refuses-updates` |
-| 407 | A service that 0.2.0 removed and that was then dropped is bound by its old methods' shard keys | The fix of bug 209's remainder caused it, and stays since that bug answered wrongly. Found by the tester of the last fixes (a model). To try: mark the drop in the history | `dropped-service-bound-by-old-jar` |
-| 394 | Before `upgrade`, a refused jar pushes out one that the right jar's check needs | The fix of bug 377 caused it, and stays since that bug committed a wrong value. Found by the tester of the fixes to commands (a model). No fix was tried | `refusal-keeps-right-jar-out` |
 | 408 | A `throw` that is never reached counts as allocation in each round of its loop, as in 0.2.0 | A loop's whole body is paid for. Found by the tester of the second fixes to types (a model). No fix was tried | `untaken-throw-is-charged` |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl | No fix was tried, since a shorter wait adds elections to bug 282 | `slow-successor-keeps-its-place` |
 | 105 | Messages wait while only the link between two leaders is cut | A detour (`a459f37b`) passed the script, and was undone: `BackupTest` holds messages in flight by that very cut, and failed now and then. It can return once that test holds them in another way | `cut-leaders-stop-messages` |
@@ -42,9 +26,10 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 259 | Under overload some updates are refused only after up to 3 s, which breaks P11 | Only a run tells an update's cost. Keeping none for over 300 ms was tried, and refused bursts that fit (bug 248) | `excess-refused-late` |
 | 386 | Under overload with short deadlines, some updates end in `outcome_unknown`, though they never ran. It is also the nodes' part of bug 374 | The margin for a verdict is fixed, and a follower's backlog is not. Its fix ended this only for cheap updates | `costly-overload-leaves-doubt`, `client-overload-leaves-doubt` |
 | 80 | The first fivefold burst of long scans that nodes meet can halve the reads that are answered within 300 ms, while it lasts | One run in four. The script's old generator was mostly at fault: see [its file](bug-080-scan-burst.md). No fix was tried | `scan-burst` |
-
-Under cluster version 2, which lasts until `stillframe upgrade`, bugs 6, 10, 26, 44, 48, 54, 56, 62, 63, 69, 91, 106, 116, 118, 134, 135, 147, 209, 231, 237, 250 and 334
-remain, since their fixes change what replicas exchange or compute. Nodes of 0.2.0 keep all of their own.
+| 410 | A running Java client fails once the authority is rotated, though its `ca.pem` is up to date | It reads the file once. No fix was tried | `running-client-misses-new-authority` |
+| 411 | After a firewall has silently dropped a client's idle connections, its calls time out | Each attempt takes another dead connection from the pool. No fix was tried | `dead-pool-fails-calls` |
+| 412 | `load` fails as `over_budget` if a batch's reads pass an update's budget, though each row is far within it | It never makes the batch smaller for that. No fix was tried | `load-batch-outgrows-budget` |
+| 413 | `load` names a bad row by its place in a batch, and so blames a sound one | The client passes the node's message on. No fix was tried | `load-names-wrong-row` |
 
 ## Left by a fix, with no script
 
@@ -52,7 +37,6 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 |--:|---|
 | 18 | An added group's `cx.now()` ran 250 ms ahead, which is the manual's limit. With two groups of one replica, a new group's fast clock may stay ahead |
 | 38 | Four or six voters, of which half restart, wait for the first added replica |
-| 44 | A client that calls only other groups with a token of the lost history gets a later one, and is never told of the loss. No answer is wrong. A client keeps a refused token until it is told to forget it |
 | 65, 95 | An update that passes an id or the time to calls of over 250 ms can get `conflict` under load |
 | 73, 74 | A change of leader can restart a copy. A rebuild after a differing digest is not paced. A checkpoint's pin is never given up |
 | 96 | A method is refused on a node where three of its calls hang in work that the budget misses |
@@ -60,7 +44,6 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 106 | `messages skip` cannot free a queue that is larger than the reserve, and says so |
 | 116 | A lost resharding that cannot be repeated keeps its group apart, and only a backup leads back |
 | 130 | Elections under all-to-all messages over 256 shards were not tried again |
-| 134 | Old keys can forge frames from before their end. `replace` notes no end if another command changes the file meanwhile |
 | 201 | A message's argument may take 64 MiB once decoded |
 | 204 | Heavy writes are mostly `overloaded` while a replica copies the state over a slow link |
 | 220 | A lost merge is gathered in the lowest group, even if that is full |
@@ -77,7 +60,6 @@ remain, since their fixes change what replicas exchange or compute. Nodes of 0.2
 | 344 | `status` names an unfinished `rotate` or `reshard` only in the folder where it ran, and not with `--json`. During an unfinished `upgrade`, `rotate` is not refused |
 | 350 | A large read can take four times its upload |
 | 360 | Two drops of one name share a reservation, so one can end the other in `outcome_unknown` |
-| 377 | Before `stillframe upgrade`, a retried callback whose method has no type on record is not checked |
 | 385, 400 | A copy may end up with the slowest source. Under about 2 Mbit/s it may begin again and again |
 | 390 | A leap of a leader's own clock of just under 300 ms put `cx.now()` up to 384 ms ahead. A larger one may show in a group of one replica |
 | 392 | Under a flood of scans of 100,000 small rows, few are served, and many end in `deadline` |
