@@ -35,6 +35,7 @@ So safety rests on the check that every deployment passes, and not on the sweep.
 - **An erasure names places in a type,** and not a class or a bare tag. Classes may be renamed, and `Till.credit` has the tag of `User.credit`.
 - **Queues are not rewritten.** A receiver drops the field as it handles a message. It does not while it has agreed to a release that it has yet to
   activate, since the sender may run that one, with the field back and a new value in it. The message waits then.
+- **A field returns only once all groups have erased it.** The groups compare that [in the first round](bug-530-half-erased-field-returns.md).
 - **Moves and reshardings wait for the sweep,** since they would carry rows behind it.
 - **A verdict holds for one set of erased names.** Otherwise a try with `--erase` would vouch for a try without. At first a try raised
   the release's one fence anew if the names differed, and a random seed had two tries do that to each other for 30 s. Each now has its own.
@@ -62,6 +63,6 @@ No login failed.
 
 ## What checks it
 
-`StoredFieldsTest` has a scenario for each rule, and `FieldBugs` plants ten bugs in them. The random seeds' wallets roll back with and without `--erase`, and
+`StoredFieldsTest` has a scenario for each rule, and `FieldBugs` plants bugs in them. The random seeds' wallets roll back with and without `--erase`, and
 hold every amount to be there unless it was erased, and gone if it was. The entries of the bugs in matching name classes, tests and scripts
 that went with it. Commit `0b03404d` has them.

@@ -54,6 +54,12 @@ final class FieldBugs {
                     "if (value == null)",
                     "andTheFieldCannotReturnHalfErased"),
             bug(
+                    "a field returns that only some groups have erased",
+                    "group/catalog/ErasureReport.java",
+                    "activated < other.erasedBy",
+                    "false",
+                    "norWhileOneGroupHasErasedItAndAnotherHasNot"),
+            bug(
                     "a move passes the sweep",
                     "across/move/Move.java",
                     "|| Sweep.isUnderWay(state)",

@@ -326,6 +326,47 @@ class StoredFieldsTest {
                 .contains("holds User.credit, which was erased");
     }
 
+    @Test
+    void norWhileOneGroupHasErasedItAndAnotherHasNot() {
+        cluster.deploy(NEW, 1);
+        stage.update(0, "back.save", RICH).result();
+        stage.update(0, "front.copy", "{}").result();
+        cutShortAfterGroupOne(OLD, CREDIT);
+
+        assertThat(refusalOf(OLD)).contains("front.copies: a row in front holds User.credit");
+        assertThat(refusalOf(NEW)).contains("which was erased in g1 but not in g0", "--erase User.credit");
+
+        cluster.deploy(OLD, 1, CREDIT);
+        cluster.deploy(NEW, 1);
+        cluster.deploy(OLD, 1);
+    }
+
+    @Test
+    void butAReturnThatWasCutShortIsSimplyRepeated() {
+        cluster.deploy(NEW, 1);
+        cluster.deploy(OLD, 1, CREDIT);
+        cutShortAfterGroupOne(NEW);
+        stage.update(3, "back.save", RICH).result();
+
+        cluster.deploy(NEW, 1);
+        stage.awaitOutcome(0, "back.user", 0, RICH);
+    }
+
+    /** The first group agrees to a jar, and is down when the others switch. The deployer then dies. */
+    private void cutShortAfterGroupOne(byte[] jar, String... erased) {
+        cluster.group(1).forEach(Machine::pause);
+        cluster.submitDeployment(6, jar, 1, List.of(erased), _ -> {});
+        stage.runFor(2_000);
+        cluster.group(0).forEach(Machine::kill);
+        cluster.group(1).forEach(Machine::resume);
+        stage.runFor(5_000);
+        cluster.machine(6).kill();
+        cluster.machine(6).start();
+        cluster.group(0).forEach(Machine::start);
+        cluster.awaitReady();
+        stage.runFor(15_000);
+    }
+
     private void fill() {
         cluster.deploy(NEW, 1);
         for (int from = 0; from < ROWS; from += 5000) {

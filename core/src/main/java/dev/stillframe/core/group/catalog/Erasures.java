@@ -10,7 +10,9 @@ import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,12 @@ import org.jspecify.annotations.Nullable;
  * One thread at a time uses this.
  */
 public final class Erasures {
-    private record Entry(String service, String slot, Erasure erasure) {
+    /** @param deployment the one that erased it, as an {@link ErasureReport} knows it */
+    private record Entry(String service, String slot, Erasure erasure, long deployment) {
+        Entry by(long other) {
+            return new Entry(service, slot, erasure, other);
+        }
+
         boolean isOf(StoredType type) {
             return service.equals(type.service()) && slot.equals(type.slot());
         }
@@ -29,16 +36,21 @@ public final class Erasures {
 
     private final List<Entry> entries;
 
-    private Erasures(List<Entry> entries) {
+    /** The latest deployment that has written the row. */
+    private final long activated;
+
+    private Erasures(long activated, List<Entry> entries) {
+        this.activated = activated;
         this.entries = entries;
     }
 
     public static Erasures of(Rows state, String application) {
         byte[] row = state.get(keyOf(application));
-        return new Erasures(
-                row == null
-                        ? List.of()
-                        : new Decoder(row).list(in -> new Entry(in.string(), in.string(), Erasure.read(in))));
+        if (row == null) {
+            return new Erasures(0, List.of());
+        }
+        var in = new Decoder(row);
+        return new Erasures(in.i64(), in.list(_ -> new Entry(in.string(), in.string(), Erasure.read(in), in.i64())));
     }
 
     /** Whether a deployment has ever made sure that the running code knows every field that this group holds. */
@@ -53,19 +65,24 @@ public final class Erasures {
             for (String name : names) {
                 Erasure erasure = former.erasure(type.codec(), name);
                 if (erasure != null) {
-                    entries.add(new Entry(type.service(), type.slot(), erasure));
+                    entries.add(new Entry(type.service(), type.slot(), erasure, 0));
                 }
             }
         });
-        return new Erasures(entries);
+        return new Erasures(0, entries);
+    }
+
+    /** As a deployment that is being activated erases them. */
+    public Erasures by(long deployment) {
+        return new Erasures(
+                deployment, entries.stream().map(entry -> entry.by(deployment)).toList());
     }
 
     public void store(WritableRows state, String application) {
-        Encoder row = new Encoder()
-                .list(
-                        entries,
-                        (entry, out) -> entry.erasure()
-                                .write(out.string(entry.service()).string(entry.slot())));
+        Encoder row = new Encoder().i64(activated).list(entries, (entry, out) -> {
+            entry.erasure().write(out.string(entry.service()).string(entry.slot()));
+            out.i64(entry.deployment());
+        });
         state.put(keyOf(application), row.toBytes());
     }
 
@@ -88,20 +105,32 @@ public final class Erasures {
                         && StoredType.allOf(other).noneMatch(entry::isOf));
     }
 
+    /** A field that is erased again stays the first deployment's. */
     public Erasures plus(Erasures more) {
-        return new Erasures(Stream.concat(entries.stream(), more.entries.stream())
-                .distinct()
-                .toList());
+        Map<Entry, Entry> all = new LinkedHashMap<>();
+        Stream.concat(entries.stream(), more.entries.stream()).forEach(entry -> all.putIfAbsent(entry.by(0), entry));
+        return new Erasures(Math.max(activated, more.activated), List.copyOf(all.values()));
+    }
+
+    public ErasureReport reportOn(int group, Program next) {
+        List<Entry> ended = endedBy(next).entries;
+        long latest = ended.stream().mapToLong(Entry::deployment).max().orElse(0);
+        var last = new Erasures(
+                activated,
+                ended.stream().filter(entry -> entry.deployment() == latest).toList());
+        return new ErasureReport(group, activated, latest, last.names());
     }
 
     /** Those whose fields a program has again. */
     public Erasures endedBy(Program next) {
-        return new Erasures(entries.stream().filter(entry -> ends(next, entry)).toList());
+        return new Erasures(
+                activated, entries.stream().filter(entry -> ends(next, entry)).toList());
     }
 
     /** The others, among them those of tables and methods that it lacks. */
     public Erasures standingUnder(Program next) {
-        return new Erasures(entries.stream().filter(entry -> !ends(next, entry)).toList());
+        return new Erasures(
+                activated, entries.stream().filter(entry -> !ends(next, entry)).toList());
     }
 
     /** A stored value without their fields. That is the same array if it holds none. */

@@ -5,6 +5,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Erasures;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.LeftKeys;
@@ -84,7 +85,12 @@ public final class DeployJob implements Job {
                 // Another try of the jar may have activated it, and erased less.
                 Placement running = cut.run().catalog().placementOf(release.application());
                 if (running != null) {
-                    Erasing.activate(cut.writes(), running, running, erased);
+                    Erasing.activate(
+                            cut.writes(),
+                            running,
+                            running,
+                            erased,
+                            ticket.forward().after());
                 }
                 cut.reply(ticket, new Answer(new byte[0]));
                 return true;
@@ -173,7 +179,7 @@ public final class DeployJob implements Job {
         return true;
     }
 
-    /** Answers with the number by which this try can be abandoned, whether the group runs any application, and which erased fields it knows. */
+    /** Answers with its erasures, the number by which this try can be abandoned, whether the group runs any application, and which erased fields it knows. */
     private Answer reserve(BlockBuilder cut, Placement placement) {
         long attempt = ticket.forward().attempt().number();
         placement
@@ -190,7 +196,9 @@ public final class DeployJob implements Job {
                 .toList();
         new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first, tries)
                 .store(cut.writes());
-        return new Answer(new Encoder()
+        return new Answer(Erasures.of(cut.run().state(), release.application())
+                .reportOn(leading.node().group(), placement.program())
+                .write(new Encoder())
                 .i64(attempt)
                 .bool(Deployment.runsAny(cut.run().state()))
                 .list(
@@ -275,7 +283,8 @@ public final class DeployJob implements Job {
         Rows state = cut.run().state();
         Leftovers before = Leftovers.of(state);
         Placement deployed = cut.run().catalog().placementOf(release.application());
-        Erasing.activate(cut.writes(), deployed, placement, erased);
+        Erasing.activate(
+                cut.writes(), deployed, placement, erased, ticket.forward().after());
         Leftovers after = before.after(deployed, placement, state);
         LeftKeys.forget(cut.writes(), placement, before.tablesFoundBy(placement));
         before.services().stream()

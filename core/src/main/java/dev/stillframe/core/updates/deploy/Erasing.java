@@ -25,15 +25,20 @@ public final class Erasing {
         return named(names, state, deployed, next).names();
     }
 
-    /** For an activation: gives up the named fields, and forgets the erased ones that the release has again. */
-    static void activate(WritableRows state, @Nullable Placement deployed, Placement next, List<String> names) {
+    /**
+     * For an activation: gives up the named fields, and forgets the erased ones that the release has again.
+     *
+     * @param agreed the stamp at which the last group agreed to the deployment
+     */
+    static void activate(
+            WritableRows state, @Nullable Placement deployed, Placement next, List<String> names, long agreed) {
         boolean repeated = deployed != null && deployed.release().equals(next.release());
         if (repeated && names.isEmpty()) {
             return;
         }
         String application = next.release().application();
         Erasures standing = Erasures.of(state, application).standingUnder(next.program());
-        Erasures added = named(names, state, deployed, next);
+        Erasures added = named(names, state, deployed, next).by(agreed);
         standing.plus(added).store(state, application);
         // A table or a handler that returns may have left before the last sweep came to it.
         if (!added.isEmpty() || (deployed != null && standing.concernMoreOf(next.program(), deployed.program()))) {

@@ -5,6 +5,7 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.ErasureReport;
 import dev.stillframe.core.group.catalog.Holdings;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Release;
@@ -50,7 +51,7 @@ public final class Deployer {
     private record Checked(@Nullable Release release, String problem) {}
 
     /** A group's answer in the first round. */
-    private record Reserved(long attempt, boolean runsAny, List<String> knownFields) {}
+    private record Reserved(ErasureReport erasures, long attempt, boolean runsAny, List<String> knownFields) {}
 
     public static Failure noMemoryFor(byte[] jar, String who) {
         return new Failure(
@@ -128,15 +129,10 @@ public final class Deployer {
                     .filter(Answer.class::isInstance)
                     .map(reply -> ((Answer) reply).json())
                     .map(Decoder::new)
-                    .map(in -> new Reserved(in.i64(), in.bool(), in.list(Decoder::string)))
+                    .map(in -> new Reserved(ErasureReport.read(in), in.i64(), in.bool(), in.list(Decoder::string)))
                     .toList();
-            List<Failure> failures = reserved.size() < replies.size()
-                    ? failuresAmong(replies)
-                    : ErasedNames.neverHad(
-                            install.erased(),
-                            reserved.stream()
-                                    .flatMap(each -> each.knownFields().stream())
-                                    .toList());
+            List<Failure> failures =
+                    reserved.size() < replies.size() ? failuresAmong(replies) : refusalsOfErasures(install, reserved);
             if (failures.isEmpty()) {
                 boolean anyRuns = reserved.stream().anyMatch(Reserved::runsAny);
                 activate(groups, new Command.Activate(release, anyRuns, install.erased()), installed, done);
@@ -148,6 +144,17 @@ public final class Deployer {
                 giveUp(groups, willing, attempts, release, failures, done);
             }
         });
+    }
+
+    /** What no group can tell alone. */
+    private static List<Failure> refusalsOfErasures(Command.Install install, List<Reserved> reserved) {
+        List<String> known =
+                reserved.stream().flatMap(each -> each.knownFields().stream()).toList();
+        List<ErasureReport> reports = reserved.stream().map(Reserved::erasures).toList();
+        return Stream.concat(
+                        ErasedNames.neverHad(install.erased(), known).stream(),
+                        ErasedNames.halfErased(install.release(), reports).stream())
+                .toList();
     }
 
     /** Takes the release's fences down, unless the next try will need them. A group that is down lets its own lapse. */

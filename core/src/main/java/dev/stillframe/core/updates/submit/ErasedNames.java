@@ -2,11 +2,15 @@ package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.StoredType;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.FormerFields;
+import dev.stillframe.core.group.catalog.ErasureReport;
+import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,6 +44,23 @@ final class ErasedNames {
                         Code.BAD_REQUEST,
                         cannotErase(name, "no version that this cluster has run had that field; check the name")))
                 .toList();
+    }
+
+    /** A refusal of a release that has a field which only some groups have erased: old values would show in the others' rows. */
+    static Optional<Failure> halfErased(Release release, List<ErasureReport> reports) {
+        return reports.stream()
+                .flatMap(erased -> reports.stream()
+                        .filter(other -> other.hasMissedErasureOf(erased))
+                        .map(behind -> new Failure(
+                                Code.BAD_REQUEST,
+                                release.application() + " cannot be deployed: it has "
+                                        + String.join(" and ", erased.returning())
+                                        + ", which was erased in " + Topology.groupName(erased.group()) + " but not in "
+                                        + Topology.groupName(behind.group())
+                                        + ", so only some rows would have their old values."
+                                        + " First deploy the jar that lacks it again, with --erase "
+                                        + String.join(" --erase ", erased.returning()))))
+                .findFirst();
     }
 
     private static String cannotErase(String name, String reason) {
