@@ -142,7 +142,10 @@ class ClientsTest {
                     .hasMessageContainingAll("cannot read stored values", "Count.total");
             pause.run();
 
-            deploy(Tally.FIRST);
+            assertThatThrownBy(() -> deploy(Tally.FIRST)).hasMessageContaining("--erase Count.newer");
+            pause.run();
+
+            cluster.admin().deploy(Tally.FIRST.jarIn(folder), 1, List.of("Count.newer"));
             pause.run();
             assertThat(get("get", "upgrade-0").newer()).isZero();
         });
