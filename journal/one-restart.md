@@ -31,6 +31,7 @@ then has. The others are only replicas that are behind, and a restarted replica 
 | A dead node | Holds the upgrade up | An option to leave it out. After a full stop its group waits for it anyway, and it can be started on an empty disk |
 | How does a late node learn of it? | By a link to any peer, or from its `cluster.toml` | Only by the command. A disk that returns at night would wait for an operator |
 | After going on | Restart in place | Go on in the same process. With the restart, every upgrade takes the path that a kill would, and the node begins with a clean heap |
+| Undeclared tables | `upgrade` refuses, unless told `--declare-later` | Leave them to the check. Whoever skipped it would lose the way back and the service's updates at once |
 | Check the new files? | Open them, and replay the log | Only copy them. That would load the state once and not twice, but damage or an unloadable jar would show after the way back had closed |
 
 An empty disk beside an old `cluster.toml` waits too. Otherwise it would run at once, and its links would tell the waiting nodes to go on.

@@ -31,6 +31,12 @@ final class UpgradeCommand implements Runnable {
     Set<String> empty = new HashSet<>();
 
     @Option(
+            names = "--declare-later",
+            description =
+                    "Go on though tables are undeclared. Updates are refused until you deploy a jar that declares them.")
+    boolean declareLater;
+
+    @Option(
             names = "--check",
             description =
                     "Change nothing, and list what must be done first. For a cluster that still runs the earlier release.")
@@ -60,7 +66,7 @@ final class UpgradeCommand implements Runnable {
 
     private void upgrade() {
         System.out.println(
-                Upgrade.run(cluster.open(), empty, wait.watch())
+                Upgrade.run(cluster.open(), new Upgrade.Consent(empty, declareLater), wait.watch())
                         ? "The cluster is now at version " + Version.CURRENT + ", and every node is ready."
                                 + " Copy cluster.toml to every host."
                         : "The cluster is at version " + Version.CURRENT + " already.");

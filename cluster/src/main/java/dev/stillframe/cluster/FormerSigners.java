@@ -93,7 +93,7 @@ final class FormerSigners {
                         - NodeStatus.FRAME_MARGIN_MICROS);
     }
 
-    private static LongSummaryStatistics awaitClocks(ClusterConfig config, AdminClient admin, Watch watch) {
+    static LongSummaryStatistics awaitClocks(ClusterConfig config, AdminClient admin, Watch watch) {
         var clocks = new LongSummaryStatistics();
         watch.await("the time", () -> {
             sureClocks(admin.survey(config.members())).forEach(clocks);

@@ -111,14 +111,20 @@ public final class KeyCheck {
     /** Adds a warning to the status of each node whose keys or certificates are not the folder's, and {@link #DIFFER}. */
     public static List<NodeStatus> annotate(ClusterFolder folder, AdminClient admin, List<NodeStatus> nodes) {
         List<Member> up = nodes.stream()
-                .filter(node -> !node.isDown())
+                .filter(KeyCheck::reportsKeys)
                 .map(NodeStatus::member)
                 .toList();
         var findings = ask(folder, admin, up).iterator();
         long step = nodes.stream().mapToLong(NodeStatus::rotationStep).max().orElse(0);
         return nodes.stream()
-                .map(node -> node.isDown() ? node : annotate(node, findings.next(), hasOldSecrets(folder, node, step)))
+                .map(node ->
+                        reportsKeys(node) ? annotate(node, findings.next(), hasOldSecrets(folder, node, step)) : node)
                 .toList();
+    }
+
+    /** One that waits for an upgrade takes no calls, and reads its keys anew when it goes on. */
+    private static boolean reportsKeys(NodeStatus node) {
+        return !node.isDown() && !Preparation.isWaiting(node);
     }
 
     private static NodeStatus annotate(NodeStatus node, Finding finding, boolean oldSecrets) {

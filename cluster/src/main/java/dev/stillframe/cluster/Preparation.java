@@ -14,16 +14,24 @@ import org.jspecify.annotations.Nullable;
  * @param rowless for data of 0.1.0, the shards that the cluster file places in its group, and that have tables but no rows there
  * @param filled likewise, those that have rows
  * @param obstacles why this release could not serve its group
+ * @param undeclared the undeclared tables of the running jars, as {@code service.table}
  */
 public record Preparation(
-        boolean empty, long height, long stamp, List<String> rowless, List<String> filled, List<String> obstacles) {
-    public static final Preparation EMPTY = new Preparation(true, 0, 0, List.of(), List.of(), List.of());
+        boolean empty,
+        long height,
+        long stamp,
+        List<String> rowless,
+        List<String> filled,
+        List<String> obstacles,
+        List<String> undeclared) {
+    public static final Preparation EMPTY = new Preparation(true, 0, 0, List.of(), List.of(), List.of(), List.of());
 
     /** The path at which a waiting node is told to go on. */
     public static final String GO_ON = "/v1/admin/upgrade";
 
     public static final String WAITING = "it has prepared its new files, and waits for `stillframe upgrade`."
-            + " Until then it serves nothing, and the earlier release can still run on its disk";
+            + " Until then it serves nothing. This release cannot be taken node by node: restart all other nodes on it too,"
+            + " and run its `stillframe upgrade`. Or go back, by starting this node on the earlier release";
 
     private static final String PREPARING = "preparing";
     private static final String PREPARED = "prepared";
@@ -47,6 +55,7 @@ public record Preparation(
             prepared.rowless.forEach(json.putArray("rowless_shards")::add);
             prepared.filled.forEach(json.putArray("filled_shards")::add);
             prepared.obstacles.forEach(json.putArray("obstacles")::add);
+            prepared.undeclared.forEach(json.putArray("undeclared_tables")::add);
             prepared.obstacles.forEach(warnings::add);
         }
         return json.toString();
@@ -68,7 +77,8 @@ public record Preparation(
                 node.clockMicros(),
                 texts(node, "rowless_shards"),
                 texts(node, "filled_shards"),
-                texts(node, "obstacles"));
+                texts(node, "obstacles"),
+                texts(node, "undeclared_tables"));
     }
 
     private static List<String> texts(NodeStatus node, String field) {

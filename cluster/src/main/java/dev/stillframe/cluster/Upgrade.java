@@ -4,9 +4,11 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Takes a cluster whose nodes have been restarted on this release to its cluster version. It decides only once every node has
@@ -14,10 +16,19 @@ import java.util.TreeSet;
  */
 public final class Upgrade {
     private static final Duration TELLING = Duration.ofSeconds(3);
+    private static final String EARLIER = " (on an earlier release: restart it on " + Version.release() + ")";
 
     private final ClusterFolder folder;
     private final AdminClient admin;
     private final Watch watch;
+
+    /**
+     * What the operator has confirmed.
+     *
+     * @param empty the shards that have no rows, which only data of 0.1.0 leaves in doubt
+     * @param declareLater that updates may be refused until a jar declares its tables
+     */
+    public record Consent(Set<String> empty, boolean declareLater) {}
 
     private Upgrade(ClusterFolder folder, AdminClient admin, Watch watch) {
         this.folder = folder;
@@ -25,16 +36,12 @@ public final class Upgrade {
         this.watch = watch;
     }
 
-    /**
-     * Returns once every node is ready, or with false if there was nothing to do.
-     *
-     * @param empty the shards that the operator knows to have no rows, which only data of 0.1.0 leaves in doubt
-     */
-    public static boolean run(ClusterFolder folder, Set<String> empty, Watch watch) {
+    /** Returns once every node is ready, or with false if there was nothing to do. */
+    public static boolean run(ClusterFolder folder, Consent consent, Watch watch) {
         try (var admin = new AdminClient(folder)) {
             var upgrade = new Upgrade(folder, admin, watch);
             if (folder.recordedVersion() < Version.CURRENT) {
-                upgrade.decide(empty);
+                upgrade.decide(consent);
             } else if (admin.status().stream().allMatch(node -> hasGoneOn(node) || node.isDown())) {
                 return false;
             }
@@ -43,17 +50,21 @@ public final class Upgrade {
         }
     }
 
-    private void decide(Set<String> empty) {
+    private void decide(Consent consent) {
         List<NodeStatus> nodes = admin.requireCurrent(admin.status());
         if (nodes.stream().noneMatch(Upgrade::hasGoneOn)) {
             requireFinishedChanges();
             nodes = awaitPrepared();
         }
-        if (nodes.stream().noneMatch(Upgrade::hasGoneOn)) {
-            requireFit(folder.config().topology(), nodes, empty);
-        }
-        long lastFrame = nodes.stream().mapToLong(NodeStatus::clockMicros).max().orElseThrow();
         ClusterConfig config = folder.config();
+        long lastFrame = nodes.stream().mapToLong(NodeStatus::clockMicros).max().orElseThrow();
+        if (nodes.stream().noneMatch(Upgrade::hasGoneOn)) {
+            requireFit(config.topology(), nodes, consent);
+        } else {
+            // Nodes that are restarting no longer say how far their logs went, and do not know the time yet.
+            lastFrame = Math.max(
+                    lastFrame, FormerSigners.awaitClocks(config, admin, watch).getMax());
+        }
         ClusterFileText.upgrade(folder, config.with(config.changes().withOldProofsUntil(lastFrame)));
         watch.progress()
                 .accept("cluster.toml now has version " + Version.CURRENT + ", and there is no way back. If this"
@@ -95,17 +106,15 @@ public final class Upgrade {
                 ? List.of()
                 : nodes.stream()
                         .filter(node -> !Preparation.isDone(node))
-                        .map(node -> node.member().id()
-                                + (runsEarlierVersion(node) ? " (on an earlier release)" : " (" + node.role() + ")"))
+                        .map(node ->
+                                node.member().id() + (runsEarlierVersion(node) ? EARLIER : " (" + node.role() + ")"))
                         .toList();
     }
 
     /** For nodes that are all prepared. */
-    static void requireFit(Topology topology, List<NodeStatus> nodes, Set<String> confirmed) {
+    static void requireFit(Topology topology, List<NodeStatus> nodes, Consent consent) {
         for (int group : topology.groupNumbers()) {
-            if (nodes.stream()
-                    .filter(node -> topology.groupOf(node.member().node()) == group)
-                    .allMatch(NodeStatus::isEmpty)) {
+            if (replicasOf(group, topology, nodes).allMatch(NodeStatus::isEmpty)) {
                 throw refusal(
                         "every disk of " + Topology.groupName(group) + " is empty. Start its replicas on their"
                                 + " own disks. A cluster that has never run needs no upgrade: make it anew with `stillframe init`");
@@ -123,13 +132,39 @@ public final class Upgrade {
         }
         // A replica that is behind may lack rows that its group has.
         nodes.forEach(node -> Preparation.of(node).filled().forEach(rowless::remove));
-        if (!confirmed.containsAll(rowless)) {
+        if (!consent.empty().containsAll(rowless)) {
             throw refusal("these shards have no rows where cluster.toml places them: " + String.join(", ", rowless)
                     + ". Release 0.1.0 did not record its number of groups, so their rows may lie in a group that was"
                     + " struck from the file, which lists " + topology.groupCount() + ". If so, put the file back as it"
                     + " was on every host, and restart the nodes. If they really are empty, run `stillframe upgrade"
                     + " --empty " + String.join(",", rowless) + "`");
         }
+        if (!consent.declareLater()) {
+            requireDeclared(topology, nodes, consent);
+        }
+    }
+
+    private static void requireDeclared(Topology topology, List<NodeStatus> nodes, Consent consent) {
+        var undeclared = new TreeSet<String>();
+        for (int group : topology.groupNumbers()) {
+            // A replica that is behind may still have an earlier jar.
+            replicasOf(group, topology, nodes)
+                    .max(Comparator.comparingLong(NodeStatus::height))
+                    .ifPresent(node -> undeclared.addAll(Preparation.of(node).undeclared()));
+        }
+        if (!undeclared.isEmpty()) {
+            String empty =
+                    consent.empty().isEmpty() ? "" : " --empty " + String.join(",", new TreeSet<>(consent.empty()));
+            throw refusal("these tables do not say in which shards their rows belong: " + String.join(", ", undeclared)
+                    + ". " + Version.release() + " keeps their rows, but refuses updates until a jar ends each"
+                    + " Table.of(...) with .shardedByKey(), .shardedBy(\"field\") or .perShard(). On 0.3.0 you can go back,"
+                    + " and deploy that jar first. Or have it ready, run `stillframe upgrade" + empty
+                    + " --declare-later`, and then deploy it");
+        }
+    }
+
+    private static Stream<NodeStatus> replicasOf(int group, Topology topology, List<NodeStatus> nodes) {
+        return nodes.stream().filter(node -> topology.groupOf(node.member().node()) == group);
     }
 
     private static ClusterException refusal(String why) {
@@ -146,7 +181,7 @@ public final class Upgrade {
         });
         return nodes.stream()
                 .filter(node -> !hasGoneOn(node) || !node.isReady())
-                .map(node -> node.member().id() + (runsEarlierVersion(node) ? " (on an earlier release)" : ""))
+                .map(node -> node.member().id() + (runsEarlierVersion(node) ? EARLIER : ""))
                 .toList();
     }
 }

@@ -25,6 +25,8 @@ import java.util.Set;
  * copy of each group's state as a backup does, and judges that by this release's rules. Each remedy works on 0.3.0.
  */
 public final class UpgradeCheck {
+    private static final int FIRST_VERSION_THAT_DECLARES = 3;
+
     private final ClusterFolder folder;
     private final Set<String> findings = new LinkedHashSet<>();
     private final Set<String> notes = new LinkedHashSet<>();
@@ -32,7 +34,7 @@ public final class UpgradeCheck {
     /**
      * Each line says what is wrong, and what to do.
      *
-     * @param notes what only the operator can judge
+     * @param notes what only the operator can judge, or what can be done only after the upgrade
      */
     public record Report(List<String> findings, List<String> notes) {}
 
@@ -58,7 +60,11 @@ public final class UpgradeCheck {
     private void checkNode(NodeStatus node) {
         Member member = node.member();
         int group = folder.config().topology().groupOf(member.node());
-        if (!node.isReady()) {
+        if (Preparation.isWaiting(node)) {
+            findings.add(
+                    member.id() + " already runs " + Version.release() + ", which cannot be taken node by node, so it"
+                            + " serves nothing. Start it on the earlier release again, until all nodes can be restarted at once.");
+        } else if (!node.isReady()) {
             findings.add(member.id() + (node.isDown() ? " is down" : " is not ready") + ", and an upgrade needs every"
                     + " node. Start it, and wait until it is ready. If its machine is lost, run `stillframe "
                     + (group == Topology.NO_GROUP
@@ -127,7 +133,14 @@ public final class UpgradeCheck {
         }
         Program program = running.program();
         if (!program.undeclaredTables().isEmpty()) {
-            findings.add("In " + running.release().application() + ", " + program.whyUndeclared() + ".");
+            String why = "In " + running.release().application() + ", " + program.whyUndeclared() + ".";
+            if (folder.recordedVersion() >= FIRST_VERSION_THAT_DECLARES) {
+                findings.add(why);
+            } else {
+                notes.add(
+                        why + " This cluster cannot take that jar yet. Have it ready, upgrade with `stillframe upgrade"
+                                + " --declare-later`, and then deploy it. Updates are refused in between.");
+            }
         }
         program.services()
                 .forEach(service -> service.methods().stream()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.stillframe.cluster.Upgrade.Consent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,26 +20,52 @@ class UpgradeTest {
     @Test
     void theOperatorNamesEachShardOfWhichNoReplicaHasARow() throws IOException {
         ClusterConfig config = ClusterPlan.loopback(1, 3, 7000).create(dir).config();
-        Preparation behind = new Preparation(false, 4, 1, List.of("a", "b", "c"), List.of(), List.of());
-        Preparation ahead = new Preparation(false, 9, 2, List.of("b", "c"), List.of("a"), List.of());
+        Preparation behind = new Preparation(false, 4, 1, List.of("a", "b", "c"), List.of(), List.of(), List.of());
+        Preparation ahead = new Preparation(false, 9, 2, List.of("b", "c"), List.of("a"), List.of(), List.of());
         List<NodeStatus> nodes = statuses(config, behind, ahead, Preparation.EMPTY);
 
         for (Set<String> confirmed : List.of(Set.<String>of(), Set.of("b"), Set.of("a", "c"))) {
-            assertThatThrownBy(() -> Upgrade.requireFit(config.topology(), nodes, confirmed))
+            assertThatThrownBy(() -> Upgrade.requireFit(config.topology(), nodes, new Consent(confirmed, true)))
                     .hasMessageEndingWith("--empty b,c`");
         }
-        assertThatCode(() -> Upgrade.requireFit(config.topology(), nodes, Set.of("b", "c")))
+        assertThatCode(() -> Upgrade.requireFit(config.topology(), nodes, new Consent(Set.of("b", "c"), false)))
                 .doesNotThrowAnyException();
     }
 
     @Test
     void anApplicationThatThisReleaseCannotLoadHoldsItUp() throws IOException {
         ClusterConfig config = ClusterPlan.loopback(1, 1, 7000).create(dir).config();
-        List<NodeStatus> nodes =
-                statuses(config, new Preparation(false, 4, 1, List.of(), List.of(), List.of("shop cannot be loaded")));
+        List<NodeStatus> nodes = statuses(
+                config,
+                new Preparation(false, 4, 1, List.of(), List.of(), List.of("shop cannot be loaded"), List.of()));
 
-        assertThatThrownBy(() -> Upgrade.requireFit(config.topology(), nodes, Set.of()))
+        assertThatThrownBy(() -> Upgrade.requireFit(config.topology(), nodes, new Consent(Set.of(), true)))
                 .hasMessageContaining("on g0-r0, shop cannot be loaded");
+    }
+
+    @Test
+    void undeclaredTablesHoldItUpUntilTheOperatorConsents() throws IOException {
+        ClusterConfig config = ClusterPlan.loopback(1, 3, 7000).create(dir).config();
+        List<NodeStatus> nodes = statuses(config, lacking(4, "a.old"), lacking(9, "a.t", "a.u"), Preparation.EMPTY);
+
+        assertThatThrownBy(() -> Upgrade.requireFit(config.topology(), nodes, new Consent(Set.of("b"), false)))
+                .hasMessageContaining("belong: a.t, a.u.")
+                .hasMessageContaining("`stillframe upgrade --empty b --declare-later`");
+        assertThatCode(() -> Upgrade.requireFit(config.topology(), nodes, new Consent(Set.of(), true)))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void aReplicaThatMissedTheDeclaringJarDoesNotHoldItUp() throws IOException {
+        ClusterConfig config = ClusterPlan.loopback(1, 3, 7000).create(dir).config();
+        List<NodeStatus> nodes = statuses(config, lacking(4, "a.t"), lacking(9), lacking(9));
+
+        assertThatCode(() -> Upgrade.requireFit(config.topology(), nodes, new Consent(Set.of(), false)))
+                .doesNotThrowAnyException();
+    }
+
+    private static Preparation lacking(long height, String... undeclared) {
+        return new Preparation(false, height, 1, List.of(), List.of(), List.of(), List.of(undeclared));
     }
 
     private static List<NodeStatus> statuses(ClusterConfig config, Preparation... prepared) throws IOException {

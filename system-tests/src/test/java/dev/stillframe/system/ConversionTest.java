@@ -110,7 +110,9 @@ class ConversionTest {
         try (TestCluster cluster = TestCluster.of(folder)) {
             startAndAwaitPrepared(cluster, 0);
             startAndAwaitPrepared(cluster, 1);
-            assertThat(Cli.run("upgrade", "--cluster", folder.path()).output()).contains("now at version 4");
+            assertThat(Cli.run("upgrade", "--declare-later", "--cluster", folder.path())
+                            .output())
+                    .contains("now at version 4");
             assertThat(Cli.run("upgrade", "--cluster", folder.path()).output()).contains("already");
             cluster.nodes.kill(1);
 

@@ -101,7 +101,10 @@ final class TestCluster implements AutoCloseable {
         TestCluster cluster = of(old);
         try {
             old.config().members().forEach(member -> cluster.nodes.start(member.node()));
-            Upgrade.run(old, Set.of(), new Watch(PATIENCE, _ -> cluster.nodes.requireNoUnplannedExit()));
+            Upgrade.run(
+                    old,
+                    new Upgrade.Consent(Set.of(), true),
+                    new Watch(PATIENCE, _ -> cluster.nodes.requireNoUnplannedExit()));
             return cluster;
         } catch (RuntimeException e) {
             cluster.close();

@@ -4,6 +4,7 @@ import dev.stillframe.cluster.DataFolder;
 import dev.stillframe.cluster.Identity;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.Preparation;
+import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Shard;
@@ -63,6 +64,10 @@ final class Inspection implements Host, Worker {
                 names(inDoubt.stream().filter(shard -> Adoption.hasRows(shard, tip.state()))),
                 replica.status().warnings().stream()
                         .filter(warning -> warning.contains(Catalogs.UNLOADABLE))
+                        .toList(),
+                replica.catalog().placements().stream()
+                        .flatMap(placement -> placement.program().undeclaredTables().stream())
+                        .map(TableType::toString)
                         .toList());
     }
 
