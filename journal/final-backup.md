@@ -19,6 +19,9 @@ The promises allow a minority's disks to be old copies. [Bug 40](bug-040-old-sol
 
 The stop cannot be undone, so the command first takes, checks and deletes an ordinary backup. A full disk then shows while the cluster still runs.
 
+Stopped groups cannot finish a deployment, so they must all stop on the same releases. The command waits for that, and a group does not stop while it is reserved for
+a deployment or a drop ([bug 560](bug-560-stopped-cluster-cannot-rejoin.md)).
+
 An update is refused as `stopped` only after its receipt has been looked for, so the refusal is final and a retry gets its first reply.
 
 ## Options
@@ -42,7 +45,7 @@ An update is refused as `stopped` only after its receipt has been looked for, so
 | `bootstrap`, `force-election`, `dev`, `group add` | None changes the size. `dev --replicas` refuses a folder of another size, and new groups have the cluster's |
 | An edited `cluster.toml` | A node refuses it under the same epoch. With a raised epoch and invented nodes, a sole replica sets its files aside, or keeps the only vote |
 
-A stopped cluster still takes changes of its nodes, since the backup may have to do without a dead group. It also takes the jar that it runs, which a
+A stopped cluster still takes changes of its nodes, since the backup may have to do without a dead group. It also takes the jar that it runs, with any `--erase` that it has done, which a
 group that has lost its majority may need. All other deployments, drops, moves and changes to messages are refused, or they would be acknowledged and left behind.
 
 ## What stays for clusters that grew under an earlier release

@@ -32,9 +32,16 @@ public final class FinalBackup {
             mark(path, config);
             if (nodes.stream().noneMatch(NodeStatus::leadsStopped)) {
                 rehearse(config, admin, path.resolve(TRIAL), watch);
+                awaitSameVersions(admin, watch);
             }
             stop(config, admin, watch);
-            return copy(config, admin, path, watch);
+            try {
+                return copy(config, admin, path, watch);
+            } catch (ClusterException e) {
+                throw new ClusterException(
+                        "the cluster has stopped, and has lost nothing. Run this command again, since " + e.getMessage(),
+                        e);
+            }
         } catch (IOException e) {
             throw ClusterException.of("cannot write a backup to " + path, e);
         }
@@ -65,6 +72,21 @@ public final class FinalBackup {
         } finally {
             ClusterFolder.delete(path);
         }
+    }
+
+    /** Stopped groups could not finish the deployment, which one that then lost its majority would wait for. */
+    private static void awaitSameVersions(AdminClient admin, Watch watch) {
+        watch.await("an unfinished deployment (if it was interrupted, deploy again) before anything stops", () -> {
+            List<NodeStatus> leaders =
+                    admin.status().stream().filter(NodeStatus::isLeader).toList();
+            return leaders.stream()
+                    .filter(leader -> !leader.json()
+                            .path("applications")
+                            .equals(leaders.getFirst().json().path("applications")))
+                    .map(leader -> leader.member().id() + " differs from "
+                            + leaders.getFirst().member().id())
+                    .toList();
+        });
     }
 
     private static void stop(ClusterConfig config, AdminClient admin, Watch watch) {

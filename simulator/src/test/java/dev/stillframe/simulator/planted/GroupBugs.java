@@ -47,6 +47,22 @@ final class GroupBugs {
                     "anOperatorsChangesAreRefusedToo"),
             new ScriptedBug(
                     new PlantedBug(
+                            "Stop: it falls between the rounds of a deployment",
+                            "across/backup/FinalStop.java",
+                            "Reservation.inForce(state, stamp) != null",
+                            "stamp < 0"),
+                    "FinalStopTest",
+                    "aStopNeverFallsBetweenTheRoundsOfADeployment"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Stop: a stopped group refuses an erasing that it has done",
+                            "updates/deploy/RepeatedDeployment.java",
+                            "&& running.release().equals(release)",
+                            "&& erased.isEmpty() && running.release().equals(release)"),
+                    "FinalStopTest",
+                    "aGroupThatHasLostAnErasingDeploymentRejoinsTheStopped"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Time: a sole voter trusts its monotonic clock",
                             "replica/ClockPoll.java",
                             "time.set(time.now() - aheadMicros);",

@@ -9,10 +9,17 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedBackup;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a group does, and no longer does, once it has stopped for a final backup. {@code front} is in g0, {@code back} in g1. */
@@ -93,6 +100,65 @@ class FinalStopTest {
         assertThat(stage.cluster.tryDeploy(0, JAR, 1))
                 .as("the jar that runs, which a group may need to rejoin")
                 .isInstanceOf(Answer.class);
+    }
+
+    /** Groups that stopped on different releases could not be brought together, as one that has lost its majority needs. */
+    @Test
+    void aStopNeverFallsBetweenTheRoundsOfADeployment() {
+        byte[] next = TestJars.compile(SOURCE.replace("\"V\"", "\"W\""));
+        Set<Boolean> deployed = new HashSet<>();
+        for (int delayMs = 0; delayMs <= 300; delayMs += 30) {
+            var slow = new Stage(JAR, new Topology(2, 1), Limits.DEFAULTS, 256 << 20, 1);
+            slow.cluster.network().add(LinkFault.lag(Set.of(0), Set.of(1), 50_000));
+            List<Response> outcome = new ArrayList<>();
+            slow.cluster.submitDeployment(0, next, 1, outcome::add);
+            slow.runFor(delayMs);
+            slow.cluster.await(
+                    "g1 to stop",
+                    () -> slow.administer(1, 1, new Command.Stop()).code().equals("ok"));
+            slow.cluster.await("the deployment to end", () -> !outcome.isEmpty());
+            slow.runFor(500);
+
+            deployed.add(outcome.getFirst() instanceof Answer);
+            assertThat(slow.cluster.machine(1).replica().status().applications())
+                    .as("after %d ms", delayMs)
+                    .isEqualTo(slow.cluster.machine(0).replica().status().applications());
+        }
+        assertThat(deployed).as("the stops came before it and after it").hasSize(2);
+    }
+
+    @Test
+    void aGroupThatHasLostAnErasingDeploymentRejoinsTheStopped() {
+        String source = """
+                @Application(name = "demo", services = Counts.class) class Demo {}
+                record Count(int n%s) {}
+                @Service(name = "counts", shards = 2) class Counts {
+                    static final Table<Integer, Count> ALL = Table.of("all", Integer.class, Count.class).shardedByKey();
+                    @Exposed public static void put(Update cx, @ShardKey int key) { cx.put(ALL, key, new Count(key%s)); }
+                }
+                """;
+        byte[] without = TestJars.compile(source.formatted("", ""));
+        var wide = new Stage(TestJars.compile(source.formatted(", String note", ", \"old\"")), 2);
+        IntStream.range(0, 8).forEach(key -> wide.update(0, "counts.put", key).body());
+        wide.runFor(1_500);
+        wide.cluster.machine(3).kill();
+        wide.runFor(1_500);
+        wide.cluster.deploy(without, 1, "Count.note");
+        wide.administer(0, 0, new Command.Stop()).body();
+        for (Machine lost : List.of(wide.cluster.machine(4), wide.cluster.machine(5))) {
+            lost.kill();
+            lost.drive().insert(new MemoryDisk());
+        }
+        wide.cluster.group(1).forEach(Machine::start);
+        wide.runFor(6_000);
+        assertThat(wide.warnings()).anyMatch(warning -> warning.contains("has lost a deployment"));
+
+        assertThat(wide.cluster.tryDeploy(0, without, 1, "Count.note")).isInstanceOf(Answer.class);
+
+        wide.cluster.awaitReady();
+        wide.administer(0, 1, new Command.Stop()).body();
+        var backup = new SimulatedBackup(wide.cluster, List.of(wide.cluster.machine(0), wide.cluster.machine(3)));
+        wide.cluster.await("the backup", backup::isFinished);
     }
 
     private void stop(int group) {

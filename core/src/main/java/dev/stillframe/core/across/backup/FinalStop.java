@@ -1,6 +1,7 @@
 package dev.stillframe.core.across.backup;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
@@ -8,6 +9,7 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Json;
+import dev.stillframe.core.runtime.call.Refusal;
 
 /**
  * One row, from whose block on a group runs no update, message or timer, ever again. Only a restore deletes it. So a backup
@@ -22,8 +24,14 @@ public final class FinalStop {
         return state.get(KEY) != null;
     }
 
-    /** Doing it again changes nothing. */
-    public static Answer put(WritableRows state) {
+    /**
+     * Doing it again changes nothing. It never falls between the rounds of a deployment or a drop: a stopped group could not
+     * finish that, and a group that has lost its majority may have to agree with it before it can be backed up.
+     */
+    public static Answer put(WritableRows state, long stamp) throws Refusal {
+        if (Reservation.inForce(state, stamp) != null) {
+            throw new Refusal(Code.UNAVAILABLE, "a `deploy` or `drop` is under way; try again when that is done");
+        }
         state.put(KEY, new byte[] {1});
         return new Answer(Json.object(out -> out.writeBooleanField("stopped", true)));
     }

@@ -108,7 +108,7 @@ final class CommandJobs {
                         ticket,
                         cut -> resharder.request(
                                 cut.writes(), cut.run().catalog(), cut.stamp(), reshard.service(), reshard.shards()));
-            case Command.Stop _ -> new RequestJob(ticket, cut -> FinalStop.put(cut.writes()));
+            case Command.Stop _ -> new RequestJob(ticket, cut -> FinalStop.put(cut.writes(), cut.stamp()));
             case Command.Barrier _ ->
                 cut -> {
                     cut.passBarrier(ticket);

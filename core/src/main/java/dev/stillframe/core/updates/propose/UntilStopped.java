@@ -1,10 +1,9 @@
 package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.across.backup.FinalStop;
-import dev.stillframe.core.group.catalog.Deployment;
-import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.updates.deploy.RepeatedDeployment;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
@@ -76,17 +75,14 @@ final class UntilStopped implements Job {
 
     /** That changes nothing here, and another group that has lost the deployment needs it before it can be backed up. */
     private boolean repeatsDeployment(BlockBuilder cut) {
-        Release release = ticket == null
-                ? null
-                : switch (ticket.forward().command()) {
-                    case Command.Install install when install.erased().isEmpty() -> install.release();
-                    case Command.Activate activate when activate.erased().isEmpty() -> activate.release();
-                    default -> null;
+        return ticket != null
+                && switch (ticket.forward().command()) {
+                    case Command.Install install ->
+                        RepeatedDeployment.changesNothing(cut, install.release(), install.erased());
+                    case Command.Activate activate ->
+                        RepeatedDeployment.changesNothing(cut, activate.release(), activate.erased());
+                    default -> false;
                 };
-        return release != null
-                && Deployment.of(cut.run().state().get(Deployment.key()))
-                        .releases()
-                        .contains(release);
     }
 
     @Override
