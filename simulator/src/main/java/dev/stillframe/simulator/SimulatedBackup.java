@@ -10,11 +10,13 @@ import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.host.DiskFile;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.history.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -29,6 +31,7 @@ public final class SimulatedBackup {
     private final Topology topology;
     private final long frame;
     private final Map<Integer, AppliedBlock> states = new TreeMap<>();
+    private final List<Failure> refusals = new ArrayList<>();
 
     /** Begins to copy from running replicas, one of each group. */
     public SimulatedBackup(SimulatedCluster cluster, List<Machine> sources) {
@@ -37,7 +40,9 @@ public final class SimulatedBackup {
         this.frame = sources.stream().mapToLong(SimulatedBackup::clockOf).max().orElseThrow() + LEAD_MICROS;
         sources.forEach(source ->
                 source.connect((replica, reply) -> replica.pins().pin(frame, reply), response -> {
-                    if (response instanceof Answer pinned && namesNoOtherGroup(pinned)) {
+                    if (response instanceof Failure refusal) {
+                        refusals.add(refusal);
+                    } else if (response instanceof Answer pinned && namesNoOtherGroup(pinned)) {
                         copy(
                                 source,
                                 new Encoder(),
@@ -53,6 +58,11 @@ public final class SimulatedBackup {
 
     public boolean isFinished() {
         return states.keySet().containsAll(topology.groupNumbers());
+    }
+
+    /** What the replicas have said that would not pin its frame. */
+    public List<Failure> refusals() {
+        return List.copyOf(refusals);
     }
 
     /** Checks it, as {@code stillframe restore} does, and starts a new cluster from it. */

@@ -96,7 +96,7 @@ final class FinalBackups {
         audit(backup.restore(dice.oneOf(1, 3), dice.random().nextLong()));
     }
 
-    /** Like the command, it tries again once the pin of an abandoned backup has lapsed. */
+    /** Like the command, it tries again only if the pin of an abandoned backup was in its way, once that has lapsed. */
     private SimulatedBackup backUp(Supplier<List<Machine>> sources) {
         var first = new SimulatedBackup(old, sources.get());
         old.timeline().runFor(500_000);
@@ -104,6 +104,10 @@ final class FinalBackups {
         if (old.timeline().runUntil(first::isFinished, Pins.SILENCE_MICROS + 1_000_000)) {
             return first;
         }
+        if (first.refusals().stream().noneMatch(refusal -> refusal.message().equals(Pins.TAKEN))) {
+            violate("the final backup failed, and no other was in its way: " + first.refusals());
+        }
+        coverage.add("final_backups_tried_again", 1);
         var second = new SimulatedBackup(old, sources.get());
         old.await("the final backup", second::isFinished);
         return second;
@@ -161,6 +165,10 @@ final class FinalBackups {
     private void restart(Machine machine) {
         if (machine.isRunning()) {
             noteHeight(machine);
+            if (stoppedAt.containsKey(machine.group())) {
+                // Afterwards it shows only the blocks since its checkpoint.
+                requireIdleSinceStop(machine);
+            }
         }
         machine.kill();
         machine.start();
