@@ -39,7 +39,8 @@ public final class FinalBackup {
                 return copy(config, admin, path, watch);
             } catch (ClusterException e) {
                 throw new ClusterException(
-                        "the cluster has stopped, and has lost nothing. Run this command again, since " + e.getMessage(),
+                        "the cluster has stopped, and has lost nothing. Run this command again, since "
+                                + e.getMessage(),
                         e);
             }
         } catch (IOException e) {
