@@ -36,6 +36,12 @@ final class FieldBugs {
                     "",
                     "anOldUpdateStoresNoCopyOfWhatANewReadReturns"),
             bug(
+                    "an update's read drops a new field of an answer",
+                    "reads/chain/ReadRun.java",
+                    "StoredFields.requireKnown(own, bytes);",
+                    "",
+                    "norOfWhatAnOldReadPassesOnThoughAClientMayHaveThat"),
+            bug(
                     "an erasure takes the values of a field that has returned",
                     "updates/block/KnownFields.java",
                     "Offers.areOpen(state, program.name())",

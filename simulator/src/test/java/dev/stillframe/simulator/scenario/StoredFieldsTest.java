@@ -35,6 +35,8 @@ class StoredFieldsTest {
                 @Exposed public static void ask(Update cx, User user) { cx.send(Back::open, 0, Front::told, user); }
                 public static void told(Update cx, User user, Outcome<Integer> outcome) { cx.send(Back::save, user); }
                 @Exposed public static void copy(Update cx) { cx.put(COPIES, 0, cx.call(Back::user, 0)); }
+                @ReadsOwnService @Exposed public static void relay(Update cx) { cx.put(COPIES, 0, cx.call(Front::fetch, 0)); }
+                @Exposed public static User fetch(Read cx, int id) { return cx.call(Back::user, id); }
                 @Exposed public static int logins(Read cx, User user) { return cx.call(Back::loginsOf, user); }
             }
             @Service(name = "back") class Back {
@@ -189,6 +191,18 @@ class StoredFieldsTest {
         stage.update(3, "back.save", RICH).result();
 
         assertThat(stage.update(0, "front.copy", "{}").code()).isEqualTo("unavailable");
+    }
+
+    @Test
+    void norOfWhatAnOldReadPassesOnThoughAClientMayHaveThat() {
+        anOldUpdateStoresNoCopyOfWhatANewReadReturns();
+
+        for (Machine machine : cluster.machines()) {
+            assertThat(stage.update(machine.node(), "front.relay", "{}").code()).isEqualTo("unavailable");
+            assertThat(stage.read(machine.node(), "front.fetch", 0).outcome()).isEqualTo("{'logins':1}");
+        }
+        cluster.deploy(NEW, 1);
+        stage.update(0, "front.relay", "{}").result();
     }
 
     @ParameterizedTest

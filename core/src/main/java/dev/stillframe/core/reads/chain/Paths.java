@@ -79,7 +79,8 @@ final class Paths {
         return new Trail(
                 callerOf(call),
                 Stream.concat(trail.hops().stream(), hops.stream()).toList(),
-                trail.updating());
+                trail.updating(),
+                trail.forUpdate());
     }
 
     private boolean repeatsCaller(Call call) {

@@ -15,6 +15,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.codec.BadValueException;
 import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.StoredFields;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.Skew;
@@ -374,7 +375,11 @@ final class ReadRun extends Run implements Read, Call.Asker {
                 return cast(codec.isShareable() ? callee.value : codec.isolate(callee.value));
             }
             Allowance apart = Budget.of(host.limits).allowance();
-            return cast(own.fromBytes(callee.shard.program().metered(apart, () -> codec.toBytes(callee.value))));
+            byte[] bytes = callee.shard.program().metered(apart, () -> codec.toBytes(callee.value));
+            if (chain.terms.trail().forUpdate()) {
+                StoredFields.requireKnown(own, bytes);
+            }
+            return cast(own.fromBytes(bytes));
         } catch (VirtualMachineError e) {
             // The meter makes this over_budget.
             throw e;

@@ -11,16 +11,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hops the calls on the path. Only a recursive method's has its argument
  * @param updating the shard whose update is waiting, if coming back into it is a cycle
+ * @param forUpdate whether the path begins at an update, which may store what it is told
  */
 public record Trail(
-        Caller caller, List<Question> hops, @Nullable String updating) {
+        Caller caller, List<Question> hops, @Nullable String updating, boolean forUpdate) {
     public static Trail outside(String key) {
-        return new Trail(new Caller.Outside(key), List.of(), null);
+        return new Trail(new Caller.Outside(key), List.of(), null, false);
     }
 
     public static Trail read(Decoder in) {
         Caller caller = in.bool() ? new Caller.Inside(in.string()) : new Caller.Outside(in.string());
-        return new Trail(caller, in.list(Question::read), in.optionalString());
+        return new Trail(caller, in.list(Question::read), in.optionalString(), in.bool());
     }
 
     public void write(Encoder out) {
@@ -28,6 +29,6 @@ public record Trail(
             case Caller.Inside inside -> out.bool(true).string(inside.service());
             case Caller.Outside outside -> out.bool(false).string(outside.key());
         }
-        out.list(hops, Question::write).optionalString(updating);
+        out.list(hops, Question::write).optionalString(updating).bool(forUpdate);
     }
 }

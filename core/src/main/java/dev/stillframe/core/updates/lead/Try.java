@@ -214,7 +214,8 @@ final class Try {
         Trail trail = new Trail(
                 shard.asCaller(),
                 List.of(new Question(shard.name(), method.name(), new byte[0])),
-                method.readsOwnService() ? null : shard.name());
+                method.readsOwnService() ? null : shard.name(),
+                true);
         outstanding.add(question);
         Consumer<Conclusion> done = conclusion -> arrived(task, question, conclusion, paying != budget);
         cut.afterRun(() -> {
