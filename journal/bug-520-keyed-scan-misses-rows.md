@@ -14,16 +14,18 @@ A scan was checked only if it found nothing, and its bounds had the same shard k
 ## Fix
 
 A routed scan of a table with a shard key is judged by the key that it names, whatever it finds. A prefix must include a shard key of this shard. A range must start at
-a key of this shard, and in a `shardedByKey()` table, where no two rows have one shard key, it must have no start.
+a key of this shard, and end no later than the next shard key. For a string that is any string which begins with it. In a `shardedByKey()` table no two rows have one shard key,
+so a range must have no start.
 
 | Option | Verdict |
 |---|---|
 | Refuse every scan that does not fix the shard key | A string has no greatest value, so right programs scan from a key with an open end and stop at the next owner. Others scan their whole shard, as the simulator's wallets do |
-| Check both bounds | `(n + 1, 0)` is the usual end of `n`'s rows, and mostly belongs in another shard |
+| Require both bounds to be in this shard | `(n + 1, 0)` is the usual end of `n`'s rows, and mostly belongs in another shard |
 | Return only the rows of the call's own key | It changes the answers of running programs in silence |
-| Judge the prefix or the start | Chosen |
+| Judge only the prefix or the start | Built first. A week of a table that was sharded by day still gave a part, if it was routed by its first day |
+| Judge also how far the range goes | Chosen |
 
-A scan with no start names no row, and returns its shard's rows. So does the part of a range that runs past the key that it started at. The manual says both.
+A scan with no start names no row, and returns its shard's rows. So does the rest of a range with an open end, or with a far end in a type other than a whole number, a string or a date. The manual says so.
 
 ## Tests
 

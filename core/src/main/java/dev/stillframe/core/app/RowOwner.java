@@ -147,17 +147,17 @@ public final class RowOwner {
                 : "this prefix of " + table + belongsElsewhere(hash.getAsLong(), shard, shards);
     }
 
-    /** Null if a range that starts at this key can be meant for one shard key's rows, and those belong in that shard. */
-    public @Nullable String whyNoRangeFrom(Object start, int shard, int shards) {
-        if (field.isEmpty()) {
-            return "the rows of any range" + lieEverywhere();
+    /** Null if a range with these bounds can be meant for one shard key's rows, and those belong in that shard. */
+    public @Nullable String whyNoRangeFrom(Object start, @Nullable Object end, int shard, int shards) {
+        if (field.isEmpty() || (end != null && table.key().spansValuesOf(field, start, end))) {
+            return "the rows in this range" + lieEverywhere();
         }
         String elsewhere = whyNotIn(start, shard, shards);
         return elsewhere == null ? null : "at the scan's bound, " + elsewhere;
     }
 
     private String lieEverywhere() {
-        return " of " + table + " lie in every shard, since the table is sharded by " + this;
+        return " of " + table + " may lie in any shard, since the table is sharded by " + this;
     }
 
     private @Nullable String whyNotIn(Object key, long hash, int shard, int shards) {

@@ -102,6 +102,16 @@ public abstract class KeyCodec {
         return OptionalLong.empty();
     }
 
+    /** Whether a range between two records surely has room for other values of a field than its first record has. */
+    public boolean spansValuesOf(String field, Object from, Object to) {
+        return false;
+    }
+
+    /** Whether the second of two unequal keys is surely not just a way to say "the next key after the first". */
+    boolean areApart(Object low, Object high) {
+        return false;
+    }
+
     /** Tells apart types whose keys' bytes mean different things. No upgrade that can read the keys changes it. */
     public String layout() {
         return value.type.getSimpleName();

@@ -84,6 +84,11 @@ abstract class NumberKey extends KeyCodec {
         public long shardHash(@Nullable Object key) {
             return ((Number) checked(key)).longValue();
         }
+
+        @Override
+        boolean areApart(Object low, Object high) {
+            return ((Number) high).longValue() != ((Number) low).longValue() + 1;
+        }
     }
 
     static final class OfBoolean extends NumberKey {

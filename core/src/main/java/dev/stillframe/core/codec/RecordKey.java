@@ -62,6 +62,19 @@ final class RecordKey extends KeyCodec {
     }
 
     @Override
+    public boolean spansValuesOf(String field, Object from, Object to) {
+        int last = names.indexOf(field);
+        for (int i = 0; i <= last; i++) {
+            Object low = components[i].checked(access.get(from, i));
+            Object high = components[i].checked(access.get(to, i));
+            if (!components[i].identity(low).equals(components[i].identity(high))) {
+                return i < last || components[i].areApart(low, high);
+            }
+        }
+        return false;
+    }
+
+    @Override
     Object identity(@Nullable Object key) {
         return bytesAsText(key);
     }

@@ -77,6 +77,12 @@ final class StringKey extends KeyCodec {
         return (char) (next - 1);
     }
 
+    /** Programs end a string's rows by adding some character to it. */
+    @Override
+    boolean areApart(Object low, Object high) {
+        return !((String) high).startsWith((String) low);
+    }
+
     @Override
     public long shardHash(@Nullable Object key) {
         return fnv1a(((String) checked(key)).getBytes(StandardCharsets.UTF_8));

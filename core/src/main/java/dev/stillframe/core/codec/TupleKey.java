@@ -21,6 +21,11 @@ final class TupleKey extends KeyCodec {
     }
 
     @Override
+    boolean areApart(Object low, Object high) {
+        return tuple.size == 1 && tuple.split(high)[0] != tuple.split(low)[0] + 1;
+    }
+
+    @Override
     Object identity(@Nullable Object key) {
         return bytesAsText(key);
     }

@@ -72,6 +72,8 @@ class WrongShardTest {
                             case "shortPrefix" -> cx.scanPrefix(DAYS, 9, 7).size();
                             case "partOfWholeKey" -> cx.scanPrefix(WHOLE, 9, owner).size();
                             case "rangeOfWholeKeys" -> cx.scan(NAMES, look.via(), null, 9).size();
+                            case "manyOwners" -> cx.scan(BILLS, new Id(look.via(), 0), new Id("z", 0), 9).size();
+                            case "manyDays" -> cx.scanBackward(DAYS, new Dated(7, look.via()), new Dated(8, look.via()), 9).size();
                             case "all" -> cx.scan(NAMES, null, null, 9).size();
                             case "noPrefix" -> cx.scanPrefix(BILLS, 9).size();
                             case "upTo" -> cx.scan(DAYS, null, new Dated(8, ""), 9).size();
@@ -165,7 +167,7 @@ class WrongShardTest {
 
     @Test
     void aScanOfRowsThatLieInEveryShardFailsThoughItFindsSome() {
-        for (String how : List.of("shortPrefix", "partOfWholeKey", "rangeOfWholeKeys")) {
+        for (String how : List.of("shortPrefix", "partOfWholeKey", "rangeOfWholeKeys", "manyOwners", "manyDays")) {
             assertThat(reads("bills.look", how)).containsOnly("service_error");
             assertThat(updates("bills.change", how)).containsOnly("service_error");
         }

@@ -29,10 +29,12 @@ public final class RowPlaces {
                 : owner.whyNotAllPrefixedIn(leading, shard.index(), shard.count());
     }
 
-    /** For a scan that starts at this key. */
-    static @Nullable String whyNotScannedFrom(Shard shard, TableType table, Object start) {
+    /** For a scan that starts at this key, and ends before the other if that is given. */
+    static @Nullable String whyNotScannedFrom(Shard shard, TableType table, Object start, @Nullable Object end) {
         RowOwner owner = table.owner();
-        return owner == null || shard.count() == 1 ? null : owner.whyNoRangeFrom(start, shard.index(), shard.count());
+        return owner == null || shard.count() == 1
+                ? null
+                : owner.whyNoRangeFrom(start, end, shard.index(), shard.count());
     }
 
     /** For a {@code put}, or a {@code delete} of a row that is not there, by an update with this shard key. */

@@ -221,7 +221,11 @@ public abstract class Run {
         // The upper bound is not in the range, and is often the next shard key's first. So the lower one says more.
         Object start = from == null && backward ? to : from;
         return start != null && isHeldToItsShard(rows)
-                ? unless(WrongShard.SCAN, table, RowPlaces.whyNotScannedFrom(shard, table, start), rows)
+                ? unless(
+                        WrongShard.SCAN,
+                        table,
+                        RowPlaces.whyNotScannedFrom(shard, table, start, from == null ? null : to),
+                        rows)
                 : rows;
     }
 

@@ -10,7 +10,7 @@ public enum WrongShard {
     GET("looks for a row of another shard in", "Call a method whose @ShardKey is that of the row, or use askAll"),
     SCAN(
             "scans rows of other shards in",
-            "Call a method whose @ShardKey is that of the rows, and start the scan at that key, or use askAll. To scan"
+            "Call a method whose @ShardKey is that of the rows, and scan only that key's, or use askAll. To scan"
                     + " just this shard, give no bounds, or use askShard or sendToShard with a method that has no"
                     + " shard key"),
     WRITE(
