@@ -11,6 +11,7 @@ import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,80 @@ class OldDisksTest {
     }
 
     @Test
+    void thoseOfACopyOfAStoppedGroupNeedNoOperator() {
+        cut(RECEIVER, SENDER);
+        send(1, 2);
+        MemoryDisk copy = copy(SENDER);
+        cluster.network().heal();
+        send(3);
+        goBack(SENDER, copy);
+
+        send(11);
+
+        assertThat(got()).isEqualTo("[1,2,3,11]");
+        assertThat(failed(RECEIVER)).doesNotContain("orders:stock");
+    }
+
+    @Test
+    void aMessageIsKeptIfTheCopyIsOlderThanEveryListedRunAndSoIsTheClock() {
+        MemoryDisk copy = copy(SENDER);
+        for (int n = 1; n <= 20; n++) {
+            var _ = copy(SENDER);
+            send(n);
+        }
+        String before = got().replace("]", "");
+        cluster.machine(RECEIVER).kill();
+        cluster.machines().forEach(machine -> machine.clocks().misset(-3_600_000_000L));
+        goBack(SENDER, copy);
+        stage.runFor(10_000);
+        send(21, 22);
+
+        cluster.machine(RECEIVER).start();
+        stage.runFor(5_000);
+
+        assertThat(failed(RECEIVER)).contains("orders:stock:1", "orders:stock:2", "may have run already");
+        retry();
+        assertThat(got()).isEqualTo(before + ",21,22]");
+    }
+
+    /** One seed gives both clusters the same past, so this sender is the other one as it was, with its memory. */
+    @Test
+    void soIsOneOfAMachineThatWentBackWithItsMemory() {
+        var lost = new OldDisksTest();
+        lost.send(1);
+        send(1);
+        lost.send(2, 3);
+        lost.cluster.machine(RECEIVER).kill();
+        cluster.machine(RECEIVER).kill();
+        send(11);
+        ask(12);
+        send(13);
+
+        goBack(RECEIVER, lost.cluster.machine(RECEIVER).drive().disk());
+
+        assertThat(got()).isEqualTo("[1,2,3,13]");
+        assertThat(heard()).isEqualTo("[]");
+        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("orders has lost updates"));
+        retry();
+        assertThat(got()).isEqualTo("[1,2,3,13,11,12]");
+    }
+
+    @Test
+    void noMessageIsInDoubtBecauseItsAcknowledgementTookMoreRunsThanAreListed() {
+        cut(RECEIVER, SENDER);
+        for (int n = 1; n <= 20; n++) {
+            ask(n);
+            var _ = copy(SENDER);
+        }
+
+        cluster.network().heal();
+
+        String all = IntStream.rangeClosed(1, 20).boxed().toList().toString().replace(" ", "");
+        assertThat(List.of(got(), heard())).containsOnly(all);
+        assertThat(stage.warnings()).isEmpty();
+    }
+
+    @Test
     void aLateAcknowledgementPrunesNoNewMessage() {
         MemoryDisk copy = copy(SENDER);
         cluster.network().add(LinkFault.lag(Set.of(RECEIVER), Set.of(SENDER), 8_000_000));
@@ -214,6 +289,11 @@ class OldDisksTest {
         return stage.administer(group, group, new Command.Messages(new Triage(Triage.Verb.LIST, "")))
                 .body()
                 .toString();
+    }
+
+    private void retry() {
+        stage.administer(RECEIVER, RECEIVER, new Command.Messages(new Triage(Triage.Verb.RETRY, "")))
+                .result();
     }
 
     private void cut(int from, int to) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The messages from one shard to another, numbered from 1. It knows the rows that keep them in order at both ends.
  *
  * <p>Either end may go back to an earlier state without knowing. So whatever passes between them goes by {@link MessageName}: a
- * receiver skips only a name that it has handled, a sender forgets only a name that was acknowledged, and a callback runs
+ * receiver runs no name twice, a sender forgets a message only if it keeps the very one that was acknowledged, and a callback runs
  * only for a name that its shard has posted and has no outcome of.
  */
 public record Channel(String from, String to) {
@@ -94,9 +94,10 @@ public record Channel(String from, String to) {
     /** Adds a letter to the sender's state, and returns its number. {@code request} is the message that it answers. */
     public long post(WritableRows state, Letter letter, @Nullable MessageName request, int toGroup, Origin origin) {
         Backlog before = backlog(state);
-        var name = new MessageName(origin.run(), before.sent() + 1);
+        MessageName previous = before.posted().last();
+        MessageName name = previous.next(before.sent() + 1, origin, letter);
         Encoder message = new Encoder();
-        new Message(this, name, before.posted().last().run(), request, origin.group(), origin.stamp(), letter)
+        new Message(this, name, previous, request, origin.group(), origin.stamp(), letter)
                 .write(message);
         state.put(outgoingKey(name.sequence()), message.toBytes());
         store(
@@ -152,10 +153,8 @@ public record Channel(String from, String to) {
 
     /** Makes a kept request ask for no outcome. It keeps its name. */
     public void dropCallback(WritableRows state, Message message) {
-        Letter letter = message.letter();
-        var plain = new Letter(letter.sender(), letter.method(), letter.argument(), null, new byte[0], null);
         Encoder row = new Encoder();
-        message.with(plain).write(row);
+        message.with(message.letter().withoutCallback()).write(row);
         byte[] key = outgoingKey(message.sequence());
         int freedBytes = Objects.requireNonNull(state.get(key)).length - row.size();
         state.put(key, row.toBytes());
@@ -197,10 +196,10 @@ public record Channel(String from, String to) {
         return NameSet.read(in, in.varint());
     }
 
-    public void markReceived(WritableRows state, Message message) {
+    public void markReceived(WritableRows state, Message message, boolean ran) {
         NameSet before = received(state);
-        if (before.has(message.name())) {
-            throw new IllegalStateException("message " + message.sequence() + " of " + this + " was handled twice");
+        if (ran && before.has(message.name())) {
+            throw new IllegalStateException("message " + message.sequence() + " of " + this + " may have run twice");
         }
         Encoder row = new Encoder().varint(message.sequence());
         state.put(

@@ -54,6 +54,10 @@ public final class Courier {
         @Nullable
         String cause;
 
+        /** The last acknowledgement that told nothing new. It is late, or of a history that this group has lost. */
+        @Nullable
+        Delivered unmatched;
+
         long heardAt;
 
         Progress(long now) {
@@ -111,19 +115,28 @@ public final class Courier {
         busy.computeIfAbsent(channel, _ -> new Progress(node.now())).posted = sequence;
     }
 
-    public void receive(Delivered delivered) {
-        Progress progress = busy.get(delivered.channel());
-        if (progress == null
-                || delivered.name().sequence() <= progress.delivered
-                || !delivered.channel().keeps(committed(), delivered.name())) {
-            return;
+    /** Returns whether it needs a block from the acknowledgement's stamp on, to be sure that it has not sent that message. */
+    public boolean receive(Delivered delivered) {
+        Channel channel = delivered.channel();
+        Progress progress = busy.get(channel);
+        if (progress == null) {
+            return false;
         }
-        progress.delivered = delivered.name().sequence();
+        for (MessageName name : List.of(delivered.last(), delivered.endOfRun())) {
+            if (name.sequence() > progress.delivered && channel.keeps(committed(), name)) {
+                progress.delivered = name.sequence();
         progress.resendAt = node.now() + RESEND_MICROS;
         progress.checkedHeight = 0;
         progress.cause = null;
         progress.heardAt = node.now();
-        prunable.put(delivered.channel(), delivered);
+        prunable.put(channel, new Delivered(channel, name, name, delivered.stamp()));
+                return false;
+            }
+        }
+        if (progress.unmatched == null || !progress.unmatched.last().equals(delivered.last())) {
+            progress.unmatched = delivered;
+        }
+        return ledger.certified().stamp() < progress.unmatched.stamp();
     }
 
     public void receive(Stalled stalled) {
@@ -134,7 +147,7 @@ public final class Courier {
         progress.cause = stalled.cause();
         progress.heardAt = node.now();
         if (stalled.wantedAfter() > 0) {
-            send(stalled.channel(), progress.group, stalled.wantedAfter(), stalled.wantedAfter() + WINDOW_MESSAGES);
+            send(stalled.channel(), progress, stalled.wantedAfter(), stalled.wantedAfter() + WINDOW_MESSAGES);
         }
     }
 
@@ -145,7 +158,7 @@ public final class Courier {
     public void drainPrunable(long stamp, BiConsumer<Channel, Long> prune) {
         prunable.values().removeIf(delivered -> {
             if (delivered.stamp() <= stamp) {
-                prune.accept(delivered.channel(), delivered.name().sequence());
+                prune.accept(delivered.channel(), delivered.last().sequence());
             }
             return delivered.stamp() <= stamp;
         });
@@ -233,7 +246,7 @@ public final class Courier {
         progress.sent = Math.max(progress.sent, progress.delivered);
         long window = Math.clamp(windowBytes * backlog.count() / Math.max(1, backlog.bytes()), 1, WINDOW_MESSAGES);
         long upTo = progress.delivered + (progress.cause == null ? window : 1);
-        int count = send(channel, progress.group, progress.sent, upTo);
+        int count = send(channel, progress, progress.sent, upTo);
         if (count > 0 && progress.sent == progress.delivered) {
             progress.resendAt = node.now() + RESEND_MICROS;
             progress.leaderTerm = leaders.term(progress.group);
@@ -243,7 +256,7 @@ public final class Courier {
     }
 
     /** Sends a batch of the certified messages after one number and up to another, and returns how many. */
-    private int send(Channel channel, int group, long after, long upTo) {
+    private int send(Channel channel, Progress progress, long after, long upTo) {
         Rows state = committed();
         Leftovers.Service removed = Leftovers.of(state).serviceOf(channel.to());
         if (removed != null && !removed.dropped()) {
@@ -253,11 +266,22 @@ public final class Courier {
         List<Entry> rows = channel.outgoing(state, after, Math.min(backlog.sent(), upTo), SEND_BYTES);
         if (!rows.isEmpty()) {
             var deliver = new Deliver(
-                    rows.stream().map(Entry::value).toList(), backlog.pruned(), backlog.sent(), removed != null);
+                    rows.stream().map(Entry::value).toList(), backlog.pruned(), backlog.sent(), removed != null, disowned(channel, progress));
             long bytes = Range.bytesOf(rows);
             sentBytes += bytes;
-            rides.send(group, deliver, bytes);
+            rides.send(progress.group, deliver, bytes);
         }
         return rows.size();
+    }
+
+    /** Only a state as late as the acknowledgement can tell, since a later leader or the shard's next home may have sent it. */
+    private @Nullable MessageName disowned(Channel channel, Progress progress) {
+        Delivered unmatched = progress.unmatched;
+        return unmatched == null
+                        || ledger.certified().stamp() < unmatched.stamp()
+                        || Move.isPaused(committed(), channel.from())
+                        || channel.keeps(committed(), unmatched.last())
+                ? null
+                : unmatched.last();
     }
 }

@@ -80,6 +80,10 @@ public record Letter(
         return new Letter(sender, method, otherArgument, callback, context, otherReply);
     }
 
+    public Letter withoutCallback() {
+        return new Letter(sender, method, argument, null, new byte[0], reply);
+    }
+
     public long bytes() {
         return (long) argument.length + context.length + (reply == null ? 0 : reply.size());
     }

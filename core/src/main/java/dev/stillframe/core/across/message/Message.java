@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A letter in its channel, with the group and the stamp of the block that sent it.
  *
- * @param previousRun the run of the message before it in its sender's queue
+ * @param previous the message before it in its sender's queue
  * @param request the message, on the reversed channel, whose outcome this one takes back
  */
 public record Message(
         Channel channel,
         MessageName name,
-        long previousRun,
+        MessageName previous,
         @Nullable MessageName request,
         int fromGroup,
         long stamp,
@@ -29,10 +29,11 @@ public record Message(
         long sequence = in.varint();
         MessageName name = nameAfter(sequence, in);
         int mark = sequence == WITH_RUN ? in.below((HAS_PREVIOUS_RUN | HAS_REQUEST) + 1) : 0;
+        long previousRun = (mark & HAS_PREVIOUS_RUN) != 0 ? in.i64() : name.run();
         return new Message(
                 channel,
                 name,
-                (mark & HAS_PREVIOUS_RUN) != 0 ? in.i64() : name.run(),
+                new MessageName(previousRun, name.sequence() - 1, sequence == WITH_RUN ? in.i64() : 0),
                 (mark & HAS_REQUEST) != 0 ? MessageName.read(in) : null,
                 in.below(Integer.MAX_VALUE),
                 in.i64(),
@@ -47,29 +48,25 @@ public record Message(
     }
 
     private static MessageName nameAfter(long sequence, Decoder in) {
-        return sequence == WITH_RUN ? MessageName.read(in) : new MessageName(MessageName.NO_RUN, sequence);
+        return sequence == WITH_RUN ? MessageName.read(in) : MessageName.withoutRun(sequence);
     }
 
     public long sequence() {
         return name.sequence();
     }
 
-    public MessageName previous() {
-        return sequence() == 1 ? MessageName.NONE : new MessageName(previousRun, sequence() - 1);
-    }
-
     /** The same message, whose sender may have moved since. */
     public Message nowIn(int group) {
-        return group == fromGroup ? this : new Message(channel, name, previousRun, request, group, stamp, letter);
+        return group == fromGroup ? this : new Message(channel, name, previous, request, group, stamp, letter);
     }
 
     Message numbered(long sequence) {
         return new Message(
-                channel, new MessageName(name.run(), sequence), previousRun, request, fromGroup, stamp, letter);
+                channel, new MessageName(name.run(), sequence, name.digest()), previous, request, fromGroup, stamp, letter);
     }
 
     public Message with(Letter other) {
-        return new Message(channel, name, previousRun, request, fromGroup, stamp, other);
+        return new Message(channel, name, previous, request, fromGroup, stamp, other);
     }
 
     public void write(Encoder out) {
@@ -77,12 +74,13 @@ public record Message(
         if (name.run() == MessageName.NO_RUN) {
             out.varint(sequence());
         } else {
-            boolean beginsRun = previousRun != name.run();
+            boolean beginsRun = previous.run() != name.run();
             name.write(out.varint(WITH_RUN))
                     .u8((beginsRun ? HAS_PREVIOUS_RUN : 0) | (request != null ? HAS_REQUEST : 0));
             if (beginsRun) {
-                out.i64(previousRun);
+                out.i64(previous.run());
             }
+            out.i64(previous.digest());
             if (request != null) {
                 request.write(out);
             }

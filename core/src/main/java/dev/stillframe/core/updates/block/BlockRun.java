@@ -439,7 +439,7 @@ public final class BlockRun {
     }
 
     private void acknowledge(Message message, Result result, List<Effect.Sent> sent) {
-        message.channel().markReceived(draft, message);
+        message.channel().markReceived(draft, message, result instanceof Result.Value);
         Letter answer =
                 message.letter().answer(catalog.serviceNameOf(message.channel().to()), result);
         if (answer != null) {

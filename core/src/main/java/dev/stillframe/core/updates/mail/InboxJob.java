@@ -57,6 +57,9 @@ final class InboxJob implements Job {
     /** The first message that the sender keeps, as far as is known. Nothing before it will come. */
     private MessageName first = MessageName.NONE;
 
+    /** What the sender disowned while that was its first. */
+    private @Nullable MessageName disowned;
+
     private long lastSent;
     private long droppedUpTo;
 
@@ -110,7 +113,10 @@ final class InboxJob implements Job {
 
     /** {@code received} is what the log has handled, and {@code inboxes} how many share the room. */
     void add(Message message, Deliver batch, NameSet received, int inboxes) {
-        first = message.sequence() == batch.pruned() + 1 ? message.name() : first;
+        if (message.sequence() == batch.pruned() + 1) {
+            first = message.name();
+            disowned = batch.disowned();
+        }
         lastSent = Math.max(lastSent, batch.sent());
         droppedUpTo = Math.max(droppedUpTo, batch.dropped() ? message.sequence() : 0);
         boolean standsBack = cause != null
@@ -122,13 +128,16 @@ final class InboxJob implements Job {
 
     /** The number of the message to handle next. It is the one after the last, unless either end has gone back. */
     private long nextAfter(NameSet received) {
-        return received.has(first) ? received.last().sequence() + 1 : first.sequence();
+        return beginsAtFirst(received) ? first.sequence() : received.last().sequence() + 1;
+    }
+
+    private boolean beginsAtFirst(NameSet received) {
+        return !received.has(first) || received.last().equals(disowned);
     }
 
     /** A message with the right number may be of a history that its sender has lost, or follow one that has yet to arrive. */
     private boolean isInTurn(Message message, NameSet received) {
-        return !received.has(message.name())
-                && (message.previous().equals(received.last()) || message.name().equals(first));
+        return message.previous().equals(received.last()) || (message.name().equals(first) && beginsAtFirst(received));
     }
 
     /** The message that a search for one that makes room has come to, or 0. */
@@ -279,6 +288,10 @@ final class InboxJob implements Job {
             path = null;
             tried = message.name();
         }
+        if (channel.received(cut.run().state()).has(message.name())) {
+            // A callback would take the failure to mean that the handler has not run.
+            return fail(cut, message.with(message.letter().withoutCallback()), inDoubt());
+        }
         MessageName request = message.request();
         if (request != null && !channel.reversed().awaitsOutcomeOf(cut.run().state(), request)) {
             return fail(cut, message, strayOutcome());
@@ -311,6 +324,13 @@ final class InboxJob implements Job {
     /** Each round of calls takes a block, so no more fit in a handler's time, however idle the cluster is. */
     private long mostRounds() {
         return node.limits().micros(Limit.MAX_DEADLINE_MS) / node.settings().blockIntervalMicros();
+    }
+
+    private Failure inDoubt() {
+        return new Failure(
+                Code.CONFLICT,
+                "it may have run already, since the group of " + channel.from() + " has lost updates. Look in the data of "
+                        + channel.to() + ": if it has run, drop it, and otherwise retry it. No callback is called for it");
     }
 
     private Failure strayOutcome() {

@@ -7,6 +7,7 @@ import dev.stillframe.core.across.message.FailedMessages;
 import dev.stillframe.core.across.message.LostHistory;
 import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.across.message.MessageListing;
+import dev.stillframe.core.across.message.MessageName;
 import dev.stillframe.core.across.message.NameSet;
 import dev.stillframe.core.across.message.Stalled;
 import dev.stillframe.core.across.message.Triage;
@@ -94,8 +95,12 @@ public final class Mail {
             Message message = Message.read(new Decoder(encoded)).nowIn(fromGroup);
             NameSet received = message.channel().received(ledger.tip().state());
             if (received.has(message.name())) {
-                leading.acknowledgements().repeated(message, ledger.tip().stamp());
-                continue;
+                leading.acknowledgements().repeated(message, received, ledger.tip().stamp());
+                // Unless the sender has lost history, that makes it forget the message.
+                MessageName last = received.last();
+                if (message.sequence() <= last.sequence() && !last.equals(deliver.disowned())) {
+                    continue;
+                }
             }
             InboxJob inbox = inboxes.computeIfAbsent(message.channel(), this::open);
             inbox.add(message, deliver, received, inboxes.size());
@@ -107,8 +112,8 @@ public final class Mail {
     }
 
     public void receive(Delivered delivered) {
-        leading.courier().receive(delivered);
-        if (!pruning && (timersAreDue || Reshard.of(ledger.tip().state()) != null)) {
+        boolean unmatched = leading.courier().receive(delivered);
+        if (!pruning && (unmatched || timersAreDue || Reshard.of(ledger.tip().state()) != null)) {
             // Timers may wait for room in that queue, and a resharding for its end. Only a block can give either.
             pruning = true;
             starter.accept(new StepJob(delivered.stamp() - 1, _ -> {}, () -> pruning = false));

@@ -17,7 +17,7 @@ class NameSetTest {
         for (int runs = 0; runs < 5 * NameSet.MOST_RUNS; runs++) {
             long run = MessageName.drawRun(random.nextLong(1L << 52), random);
             for (int left = random.nextInt(1, 4); left > 0; left--) {
-                names.add(new MessageName(run, names.size() + 1));
+                names.add(new MessageName(run, names.size() + 1, random.nextLong()));
             }
         }
 
@@ -33,8 +33,8 @@ class NameSetTest {
     void aRowThatHoldsOnlyACountHasThatManyMessagesWithoutARun() {
         NameSet set = Channel.readReceived(new Encoder().varint(3).toBytes());
 
-        assertThat(set.has(new MessageName(MessageName.NO_RUN, 3))).isTrue();
-        assertThat(set.has(new MessageName(MessageName.NO_RUN, 4))).isFalse();
-        assertThat(set.has(new MessageName(7, 1))).isFalse();
+        assertThat(set.has(MessageName.withoutRun(3))).isTrue();
+        assertThat(set.has(MessageName.withoutRun(4))).isFalse();
+        assertThat(set.has(new MessageName(7, 1, 0))).isFalse();
     }
 }
